@@ -12,6 +12,7 @@
 #include "cli/meta_connection.h"
 #include "client/placement_options.h"
 #include "maintenance/fsck.h"
+#include "net/role.h"
 
 namespace stripeline {
 namespace {
@@ -20,6 +21,9 @@ constexpr Duration kProgressInterval = 10s;
 
 struct FsckArguments {
   bool is_quick = false;
+  bool checks_only_changes = false;
+  bool resume = false;
+  double disk_share = FsckOptions().disk_share;
   bool is_read_only = false;
   bool force_unfreeze = false;
   bool accept_data_loss = false;
@@ -33,6 +37,7 @@ void PrintJsonReport(const FsckReport& report) {
   }
   PrintJson({{"ok", report.problems.empty()},
              {"deletes_frozen", report.are_deletes_frozen},
+             {"resumed", report.is_resumed},
              {"node_count", report.node_count},
              {"copy_count", report.copy_count},
              {"adopted_copy_count", report.adopted_copy_count},
@@ -51,6 +56,7 @@ void PrintReport(const FsckReport& report) {
                report.object_count, report.block_count, report.stripe_count, report.copy_count,
                report.node_count, FormatByteSize(report.verified_bytes),
                report.problems.empty() ? ": no problems" : "");
+  if (report.is_resumed) absl::PrintF("These figures include the interrupted run\n");
   if (report.adopted_copy_count > 0) absl::PrintF("Adopted %d files\n", report.adopted_copy_count);
   if (report.rebuilt_block_count > 0) {
     absl::PrintF("Rebuilt %d blocks from later stripes\n", report.rebuilt_block_count);
@@ -92,16 +98,21 @@ Task<absl::Status> RunFsckWithProgress(FsckContext& context, const ClusterConfig
 Task<absl::Status> RunCommand(ClientContext& client, FsckArguments arguments) {
   MetaConnection connection(client);
   RpcClient rpc(client.executor, client.tls, /*is_low_priority=*/true);
-  FsckContext context{.meta = connection.meta,
+  FsckContext context{.meta = connection.groups,
                       .cluster = connection.cluster,
                       .rpc = rpc,
-                      .options = {.verify_contents = !arguments.is_quick,
-                                  .report_to_meta = !arguments.is_read_only,
+                      .options = {.report_to_meta = !arguments.is_read_only,
                                   .force_unfreeze = arguments.force_unfreeze,
                                   .accept_data_loss = arguments.accept_data_loss,
+                                  .resume = arguments.resume,
+                                  .disk_share = arguments.disk_share,
                                   .max_pieces_per_rack = client.config.max_pieces_per_rack,
                                   .on_repair_wait = PrintRepairWait}};
   CO_ASSIGN_OR_RETURN(context.options.placement, GetPlacementOptions(client.config));
+  if (arguments.is_quick) context.options.scope = FsckScope::kQuick;
+  if (arguments.checks_only_changes) context.options.scope = FsckScope::kChanges;
+  // It has a connection to every node.
+  CO_RETURN_IF_ERROR(RaiseOpenFileLimit());
   if (!arguments.rate.empty()) {
     CO_ASSIGN_OR_RETURN(context.options.bytes_per_second, ParseRate(arguments.rate));
   }
@@ -116,10 +127,18 @@ Task<absl::Status> RunCommand(ClientContext& client, FsckArguments arguments) {
 void DefineFsck(CLI::App& root) {
   CLI::App* command = root.add_subcommand("fsck", "Check the disks against the metadata");
   const auto arguments = std::make_shared<FsckArguments>();
-  command->add_flag("--quick", arguments->is_quick, "Check that files exist, without reading them");
+  CLI::Option* quick = command->add_flag("--quick", arguments->is_quick,
+                                         "Check that files exist, without reading them");
   CLI::Option* read_only = command->add_flag(
       "--read-only", arguments->is_read_only,
       "Do not queue bad copies for repair or quarantine orphans, and do not unfreeze deletes");
+  CLI::Option* changes =
+      command
+          ->add_flag("--changes", arguments->checks_only_changes,
+                     "After a restore, read only the blocks that it can have affected")
+          ->excludes(quick, read_only);
+  command->add_flag("--resume", arguments->resume, "Continue an interrupted run, if there is one")
+      ->excludes(changes);
   CLI::Option* force_unfreeze =
       command
           ->add_flag(
@@ -130,7 +149,11 @@ void DefineFsck(CLI::App& root) {
       ->add_flag("--accept-data-loss", arguments->accept_data_loss,
                  "Unfreeze even if known blocks still depend on the parities of later stripes")
       ->needs(force_unfreeze);
-  command->add_option("--rate", arguments->rate, "Disk rate on each node (default 200MiB/s)");
+  command->add_option("--disk-share", arguments->disk_share, "The part of each disk's time")
+      ->check(CLI::Range(0.001, 1.0))
+      ->capture_default_str();
+  command->add_option("--rate", arguments->rate,
+                      "Also limit each node to this rate, such as 200MiB/s");
   SetClientAction(*command,
                   [arguments](ClientContext& context) { return RunCommand(context, *arguments); });
 }

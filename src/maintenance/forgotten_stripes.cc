@@ -45,6 +45,15 @@ std::vector<FileLocation> ForgottenStripes::ListFiles(const std::string& block_i
   return locations;
 }
 
+std::set<std::string> ForgottenStripes::ListBlockIds() const {
+  std::set<std::string> block_ids;
+  for (const auto& [block_id, file] : files_) block_ids.insert(block_ids.end(), block_id);
+  for (const auto& [key, stripe] : stripes_) {
+    for (const auto& block : stripe.manifest.blocks()) block_ids.insert(block.block_id());
+  }
+  return block_ids;
+}
+
 std::vector<const ForgottenStripes::Stripe*> ForgottenStripes::ListStripes() const {
   std::vector<const Stripe*> stripes;
   stripes.reserve(stripes_.size());

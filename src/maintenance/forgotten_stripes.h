@@ -41,6 +41,8 @@ class ForgottenStripes {
 
   std::vector<FileLocation> ListFiles(const std::string& block_id) const;
   std::vector<const Stripe*> ListStripes() const;
+  // Returns the blocks of all files, and the data blocks of all stripes.
+  std::set<std::string> ListBlockIds() const;
   bool IsInManifestsOfTwoNodes(const proto::ParityManifest::Block& block) const;
 
  private:

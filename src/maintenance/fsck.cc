@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "maintenance/fsck_replacements.h"
+#include "metadata/recovery.h"
 
 namespace stripeline {
 namespace {
 
 constexpr Duration kReconcileTimeout = 30s;
+constexpr Duration kProgressStoreInterval = 10s;
 
 // A new writer presumes a node alive until its first heartbeat is overdue. The copies on a dead one
 // would count as readable meanwhile, and nothing would be adopted or rebuilt in their place. Those
@@ -40,13 +42,22 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
       context.report.AddProblem("unchecked_node", name + ": is configured but has not started");
     }
   }
-  co_await CheckDisks(context);
+  CO_RETURN_IF_ERROR(co_await CheckDisks(context));
   CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   context.unchecked_storage = FindUncheckedStorage(context, config);
   co_await AdoptProposedFiles(context, BlockEvidence::kManifests);
   co_await RebuildLostBlocks(context);
   co_await AdoptProposedFiles(context, BlockEvidence::kSingleNode);
-  CO_RETURN_IF_ERROR(co_await CheckRecords(context));
+  if (context.options.scope == FsckScope::kChanges) {
+    // Only the rebuild has learned which blocks the lost files of forgotten stripes replace.
+    CO_ASSIGN_OR_RETURN(const bool has_bad_copy,
+                        co_await VerifyChangedBlocks(context, context.protected_block_ids));
+    if (has_bad_copy)
+      context.report.AddProblem(kFailedRebuild, "a source has proved to be corrupt");
+    CO_RETURN_IF_ERROR(co_await CheckChangedRecords(context));
+  } else {
+    CO_RETURN_IF_ERROR(co_await CheckRecords(context));
+  }
 
   const FsckOptions& options = context.options;
   if (!cluster.deletes_frozen() || !options.report_to_meta) co_return absl::OkStatus();
@@ -58,7 +69,7 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
       context.report.AddProblem("unfreeze_refused", *refusal);
       co_return absl::OkStatus();
     }
-  } else if (!options.verify_contents || !context.report.problems.empty()) {
+  } else if (options.scope == FsckScope::kQuick || !context.report.problems.empty()) {
     co_return absl::OkStatus();
   }
   proto::UnfreezeDeletesRequest request;
@@ -66,14 +77,73 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
   co_return (co_await context.meta.Call(std::move(request))).status();
 }
 
+// As CheckCluster, and stores the progress. A check during a freeze cannot be resumed, because it
+// must see the records as they are after its own adoptions.
+Task<absl::Status> CheckClusterResumably(FsckContext& context, const ClusterConfig& config) {
+  const FsckOptions& options = context.options;
+  const proto::ClusterRecord& cluster = context.cluster.view().cluster();
+  if (cluster.deletes_frozen() || options.scope == FsckScope::kChanges ||
+      !SupportsParallelScans(context.cluster)) {
+    co_return co_await CheckCluster(context, config);
+  }
+  MetaClient& root = context.meta.root();
+  const std::string name = options.scope == FsckScope::kFull ? "fsck" : "fsck-quick";
+  const std::string run_key = absl::StrCat("report_to_meta=", options.report_to_meta,
+                                           " group_count=", context.meta.group_count(),
+                                           " recovery_number=", GetRecoveryNumber(cluster));
+  proto::FsckProgress stored;
+  if (options.resume) CO_RETURN_IF_ERROR(co_await LoadScanProgress(root, name, stored));
+  bool is_stored = stored.run_key() == run_key;
+  if (is_stored) {
+    context.progress = FsckProgress::FromProto(stored);
+    context.report.AddPart(context.progress.findings);
+    context.report.is_resumed = true;
+  }
+
+  absl::Status status;
+  Event has_finished;
+  const auto check = [&]() -> Task<void> {
+    status = co_await CheckCluster(context, config);
+    has_finished.Set();
+  };
+  const auto store_progress = [&]() -> Task<void> {
+    while (!co_await has_finished.WaitFor(kProgressStoreInterval)) {
+      stored = context.progress.ToProto();
+      stored.set_run_key(run_key);
+      is_stored = true;
+      co_await StoreScanProgress(root, name, stored.SerializeAsString());
+    }
+  };
+  std::vector<Task<void>> tasks;
+  tasks.push_back(check());
+  tasks.push_back(store_progress());
+  co_await WhenAll(std::move(tasks));
+  if (status.ok() && is_stored) co_await StoreScanProgress(root, name, "");
+  co_return status;
+}
+
 }  // namespace
+
+void FsckContext::RecordNodeResult(NodeId node, const absl::Status& status) {
+  if (status.ok() || !failed_nodes.insert(node).second) return;
+  checked_disks.erase(node);
+  const proto::NodeRecord& record = cluster.node(node);
+  // A drained node may be switched off at any time.
+  if (record.mode() == proto::NODE_DRAINED && !cluster.view().cluster().deletes_frozen()) return;
+  report.AddProblem("unchecked_node",
+                    absl::StrCat(record.declaration().name(), ": ", status.message()));
+}
 
 Task<absl::Status> RunFsck(FsckContext& context, const ClusterConfig& config) {
   ClusterViewWatcher& cluster = context.cluster;
   CO_RETURN_IF_ERROR(co_await cluster.Refresh());
   if (cluster.view().cluster().deletes_frozen()) CO_RETURN_IF_ERROR(co_await WaitForNodes(cluster));
   cluster.InvalidateOnRecovery();
-  absl::Status status = co_await CheckCluster(context, config);
+  if (context.options.scope == FsckScope::kChanges && !SupportsParallelScans(cluster)) {
+    co_return absl::FailedPreconditionError(
+        "--changes needs every process to be upgraded; run fsck without it");
+  }
+  absl::Status status = co_await CheckClusterResumably(context, config);
   if (status.ok()) status = co_await cluster.Refresh();
   context.report.are_deletes_frozen =
       cluster.is_invalidated() || cluster.view().cluster().deletes_frozen();

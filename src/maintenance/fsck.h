@@ -8,52 +8,36 @@
 #include <string>
 #include <vector>
 
-#include "base/units.h"
 #include "client/cluster_view.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "maintenance/forgotten_stripes.h"
+#include "maintenance/fsck_report.h"
+#include "maintenance/scan_progress.h"
 #include "net/rpc.h"
 #include "placement/placement.h"
 
 namespace stripeline {
 
-// The kind of problem of a lost block whose decoding may succeed when it is repeated.
-inline constexpr const char* kFailedRebuild = "failed_rebuild";
-inline constexpr const char* kUnreadableObject = "unreadable_object";
-inline constexpr const char* kUnconfirmedFile = "unconfirmed_file";
+enum class FsckScope : uint8_t {
+  kFull,   // Reads every file, and checks every record.
+  kQuick,  // Checks the presence of every file, and every record.
+  // Checks the presence of every file. Reads the files and checks the records of only those blocks
+  // for which a file that the metadata lacks could matter, which is enough to end a freeze.
+  kChanges,
+};
 
 struct FsckOptions {
-  bool verify_contents = true;           // Otherwise only the presence of files is checked.
-  bool report_to_meta = true;            // Bad copies are then repaired, and orphans deleted.
-  bool force_unfreeze = false;           // Ends a freeze despite problems, unless that is unsafe.
-  bool accept_data_loss = false;         // With `force_unfreeze`.
-  double bytes_per_second = 200 * kMiB;  // Read from each node's disk.
+  FsckScope scope = FsckScope::kFull;
+  bool report_to_meta = true;     // Bad copies are then repaired, and orphans deleted.
+  bool force_unfreeze = false;    // Ends a freeze despite problems, unless that is unsafe.
+  bool accept_data_loss = false;  // With `force_unfreeze`.
+  bool resume = false;            // Continues an interrupted run with the same options, if any.
+  double disk_share = 0.25;       // Of each disk's time.
+  std::optional<double> bytes_per_second;  // Read from each node's disks together.
   int max_pieces_per_rack = 0;
   PlacementOptions placement;
   // Gets the number of blocks that repair must replicate before `force_unfreeze` takes effect.
   std::function<void(size_t)> on_repair_wait = [](size_t) {};
-};
-
-struct FsckReport {
-  struct Problem {
-    std::string kind;  // Such as "corrupt_copy"; docs/repair.md lists them.
-    std::string detail;
-  };
-  static constexpr size_t kMaxListedProblems = 1000;
-
-  void AddProblem(std::string kind, std::string detail);
-
-  bool are_deletes_frozen = false;  // After the check.
-  uint64_t node_count = 0;
-  uint64_t copy_count = 0;
-  uint64_t adopted_copy_count = 0;
-  uint64_t rebuilt_block_count = 0;
-  uint64_t verified_bytes = 0;
-  uint64_t object_count = 0;
-  uint64_t block_count = 0;
-  uint64_t stripe_count = 0;
-  std::map<std::string, uint64_t> problem_counts;  // By kind.
-  std::vector<Problem> problems;  // The first kMaxListedProblems, and the first of each kind.
 };
 
 // A shortened file that its node has proposed as the replacement of an unreadable block.
@@ -65,20 +49,35 @@ struct ProposedFile {
 // What the checks share. Safe on a cluster in use: a finding is confirmed against the current
 // metadata before it is reported.
 struct FsckContext {
-  MetaClient& meta;
+  // Returns the group that owns a block, copy or stripe.
+  MetaClient& GetOwner(std::string_view id) {
+    return meta.group(meta.FindIdGroup(id).value_or(kRootGroup));
+  }
+
+  // Ends the check of `node`, unless `status` is OK.
+  void RecordNodeResult(NodeId node, const absl::Status& status);
+
+  MetaGroups& meta;
   ClusterViewWatcher& cluster;
   RpcClient& rpc;
   FsckOptions options;
   FsckReport report;
+  FsckProgress progress;
   ForgottenStripes forgotten_stripes;  // Filled by CheckDisks.
   // For each node that CheckDisks has checked, the disks whose files it has seen.
   std::map<NodeId, DiskMask> checked_disks;
+  std::set<NodeId> failed_nodes;
+  std::map<NodeId, DiskMask> skipped_disks;  // With listed copies, but out of service.
   // The blocks that forgotten stripes hold, but for those that RebuildLostBlocks found undecodable.
   std::set<std::string> protected_block_ids;
   // The blocks of unindexed files of version 0.1.0 without a manifest. Any may be a parity.
   std::vector<std::string> possible_parity_block_ids;
   std::map<std::string, std::vector<ProposedFile>> proposed_files;  // By original block ID.
+  std::set<std::string> origin_block_ids;  // The original blocks of all unindexed shortened files.
   std::optional<std::string> unchecked_storage;  // FindUncheckedStorage after CheckDisks.
+  // For FsckScope::kChanges: the blocks whose listed copies have been read or found absent.
+  std::set<std::string> changed_block_ids;
+  bool has_unreadable_block = false;  // One of them that objects use.
 };
 
 inline bool IsDiskChecked(const FsckContext& context, NodeId node, DiskIndex disk_index) {
@@ -92,7 +91,16 @@ Task<absl::Status> RunFsck(FsckContext& context, const ClusterConfig& config);
 
 // Compares every node's files with the copy index and with the recorded checksums, and has the
 // nodes adopt the unindexed files that blocks need.
-Task<void> CheckDisks(FsckContext& context);
+Task<absl::Status> CheckDisks(FsckContext& context);
+
+// Returns the blocks that are damaged, and those that an unindexed file holds, protects or
+// replaces.
+Task<absl::StatusOr<std::set<std::string>>> ListChangedBlocks(FsckContext& context);
+
+// Reads the listed copies of these blocks and of their stripes, unless it has done so before, and
+// adds them to `changed_block_ids`. Returns whether one was bad.
+Task<absl::StatusOr<bool>> VerifyChangedBlocks(FsckContext& context,
+                                               const std::set<std::string>& block_ids);
 
 // Decodes the unreadable blocks that forgotten stripes hold, and has them adopted.
 Task<void> RebuildLostBlocks(FsckContext& context);
@@ -114,5 +122,8 @@ Task<absl::StatusOr<std::optional<std::string>>> FindUnfreezeRefusal(
 
 // Checks each object's blocks, each block's copies, and each stripe's placement and fingerprints.
 Task<absl::Status> CheckRecords(FsckContext& context);
+
+// Checks the blocks of `changed_block_ids`, those with a copy out of service, and their stripes.
+Task<absl::Status> CheckChangedRecords(FsckContext& context);
 
 }  // namespace stripeline

@@ -207,8 +207,9 @@ class StripeRebuild {
     if (block.deleted() || GetLossMargin(ProtectionGroup::FromBlock(block), topology()) >= 0) {
       co_return false;
     }
-    CO_ASSIGN_OR_RETURN(const auto groups,
-                        co_await LookupBlockGroups(context_.meta, {block.block_id()}));
+    CO_ASSIGN_OR_RETURN(
+        const auto groups,
+        co_await LookupBlockGroups(context_.GetOwner(block.block_id()), {block.block_id()}));
     co_return !groups.empty() && GetLossMargin(groups.front(), topology()) < 0;
   }
 
@@ -274,7 +275,7 @@ class StripeRebuild {
     CO_ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(block.block_id()));
     const Address address = context_.cluster.GetAddress(node);
     proto::WritePieceRequest request;
-    request.set_copy_id(CopyId::Generate().ToBytes());
+    request.set_copy_id(CopyId::Generate(block_id.GetOwnerGroup()).ToBytes());
     request.set_block_id(block.block_id());
     request.set_length(block.length());
     uint32_t crc32c = 0;

@@ -44,14 +44,19 @@ class FsckRecordsTest : public metadata::MetadataTest {
       response.set_body(view.SerializeAsString());
       co_return response;
     }
+    if (metadata::IsMethod<proto::DumpObjectsRequest>(request) &&
+        metadata::ParseRequestBody<proto::DumpObjectsRequest>(request)->page_token() ==
+            refused_page_token_) {
+      co_return absl::InternalError("injected");
+    }
     CO_ASSIGN_OR_RETURN(*response.mutable_body(), metadata::RunQuery(store_, request));
     if (request.method() == proto::DumpObjectsRequest::descriptor()->name()) after_listing_();
     co_return response;
   }
 
-  FsckReport RunFsck(int max_pieces_per_rack = 4) {
-    MetaClient meta(loop_.executor(), tls_, config_);
-    ClusterViewWatcher cluster(loop_.executor(), meta);
+  FsckReport RunFsck(int max_pieces_per_rack = 4, bool resumes = false) {
+    MetaGroups meta(loop_.executor(), tls_, config_);
+    ClusterViewWatcher cluster(loop_.executor(), meta.root());
     RpcClient rpc(loop_.executor(), tls_);
     FsckContext context{.meta = meta,
                         .cluster = cluster,
@@ -59,7 +64,9 @@ class FsckRecordsTest : public metadata::MetadataTest {
                         .options = {.max_pieces_per_rack = max_pieces_per_rack}};
     EXPECT_TRUE(loop_.Run(cluster.Refresh()).ok());
     after_view_();
-    EXPECT_TRUE(loop_.Run(CheckRecords(context)).ok());
+    if (resumes) context.progress = FsckProgress::FromProto(progress_);
+    EXPECT_EQ(loop_.Run(CheckRecords(context)).ok(), !refused_page_token_);
+    progress_ = context.progress.ToProto();
     return context.report;
   }
 
@@ -85,6 +92,8 @@ class FsckRecordsTest : public metadata::MetadataTest {
   const std::string stripe_id_ = CommitStripe();
   std::function<void()> after_view_ = [] {};
   std::function<void()> after_listing_ = [] {};
+  std::optional<std::string> refused_page_token_;
+  proto::FsckProgress progress_;  // Of the last run.
 
  private:
   EventLoop loop_;
@@ -99,6 +108,25 @@ TEST_F(FsckRecordsTest, ConsistentRecordsHaveNoProblem) {
   EXPECT_EQ(report.object_count, 10);
   EXPECT_EQ(report.block_count, 14);
   EXPECT_EQ(report.stripe_count, 1);
+}
+
+TEST_F(FsckRecordsTest, RangesCoverEveryObjectOnceAndResumeAfterAnError) {
+  const std::string object = *store_.Get(metadata::MakeObjectKey(kBucket, "0"));
+  for (int index = 0; index < 5000; ++index) {
+    store_.Put(metadata::MakeObjectKey(kBucket, absl::StrFormat("copy%04d", index)), object);
+  }
+  EditPiece(0, [](proto::BlockRecord& piece) { piece.set_deleted(true); });
+  const FsckReport whole = RunFsck();
+  EXPECT_EQ(whole.object_count, 5010);
+  EXPECT_THAT(whole.problem_counts, ElementsAre(Pair("broken_object", 5001)));
+
+  refused_page_token_ = "copy1990";
+  EXPECT_EQ(RunFsck().object_count, 2000);
+  refused_page_token_.reset();
+  EXPECT_EQ(RunFsck(/*max_pieces_per_rack=*/4, /*resumes=*/true).object_count, 3010);
+  EXPECT_EQ(progress_.object_count(), 5010);
+  EXPECT_EQ(progress_.problem_counts().at("broken_object"), 5001);
+  EXPECT_EQ(progress_.stripe_count(), 1);
 }
 
 TEST_F(FsckRecordsTest, AFingerprintThatContradictsTheOthersIsAWrongParity) {

@@ -60,7 +60,8 @@ Task<absl::StatusOr<Refusal>> FindRemainingData(FsckContext& context,
   }
   if (source.stripe_id().empty()) co_return std::nullopt;
   const std::vector<std::string> block_ids(1, source.block_id());
-  CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(context.meta, block_ids));
+  CO_ASSIGN_OR_RETURN(const auto groups,
+                      co_await LookupBlockGroups(context.GetOwner(source.block_id()), block_ids));
   if (groups.empty()) co_return std::nullopt;
   int absent_count = 0;
   for (const proto::BlockRecord& piece : groups.front().blocks) {
@@ -122,7 +123,8 @@ Task<absl::StatusOr<uint64_t>> OfferCandidate(FsckContext& context, const Candid
     request.set_incarnation(file->copy.incarnation());
     *request.add_files() = file->copy;
     (*request.mutable_origins())[0] = file->origin;
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context.meta.Call(std::move(request)));
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await context.GetOwner(file->copy.copy_id()).Call(std::move(request)));
     adopted_count += response.adopted_count();
     context.report.adopted_copy_count += response.adopted_count();
   }
@@ -195,7 +197,8 @@ Task<absl::StatusOr<std::vector<std::string>>> CollectProposals(
   request.set_node_id(node);
   request.set_incarnation(context.cluster.node(node).incarnation());
   for (const auto& file : response.files()) request.add_files()->set_copy_id(file.copy_id());
-  CO_ASSIGN_OR_RETURN(const auto proposals, co_await context.meta.Call(std::move(request)));
+  MetaClient& owner = context.GetOwner(response.files(0).copy_id());
+  CO_ASSIGN_OR_RETURN(const auto proposals, co_await owner.Call(std::move(request)));
   for (const proto::VerifiedCopy& copy : proposals.needed_files()) {
     const RangeReader read_range =
         std::bind_front(ReadFileRange, std::ref(context), GetLocation(copy), copy.block_id());

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "maintenance/block_group_pages.h"
 #include "maintenance/fsck.h"
 #include "maintenance/group_lookup.h"
 #include "metadata/block_copies.h"
@@ -77,10 +78,7 @@ Task<absl::StatusOr<EndangeredBlocks>> ListEndangeredBlocks(
   CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   const Topology& topology = context.cluster.topology();
   EndangeredBlocks endangered;
-  for (auto next = block_ids.begin(); next != block_ids.end();) {
-    std::vector<std::string> page;
-    while (next != block_ids.end() && page.size() < kGroupPageSize) page.push_back(*next++);
-    CO_ASSIGN_OR_RETURN(const auto groups, co_await LookupBlockGroups(context.meta, page));
+  const auto add_page = [&](const std::vector<ProtectionGroup>& groups) -> Task<absl::Status> {
     for (const ProtectionGroup& group : groups) {
       for (const proto::BlockRecord& block : group.blocks) {
         if (block.deleted() || !block_ids.contains(block.block_id())) continue;
@@ -92,7 +90,9 @@ Task<absl::StatusOr<EndangeredBlocks>> ListEndangeredBlocks(
         }
       }
     }
-  }
+    co_return absl::OkStatus();
+  };
+  CO_RETURN_IF_ERROR(co_await VisitBlockGroups(context.meta, block_ids, add_page));
   co_return endangered;
 }
 
@@ -188,7 +188,8 @@ Task<absl::StatusOr<Refusal>> FindUnfreezeRefusal(FsckContext& context, const Cl
   // A node or a disk may have appeared during the wait.
   CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   if (!refusal) refusal = FindUncheckedStorage(context, config);
-  if (!refusal && context.report.problem_counts.contains(kUnreadableObject)) {
+  if (!refusal &&
+      (context.has_unreadable_block || context.report.problem_counts.contains(kUnreadableObject))) {
     refusal = FindRetiredStorage(context);
     if (!refusal) co_return co_await FindPossibleParity(context);
   }

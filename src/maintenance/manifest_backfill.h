@@ -13,6 +13,8 @@ namespace stripeline {
 // use them. It reads no payload. Every archiver runs it; they take the nodes in random order and
 // skip those that are confirmed.
 //
+// Those parities all belong to the root metadata group.
+//
 // It and its arguments live until the process ends. `cluster` must be loaded and must not follow a
 // recovery of the metadata.
 class ManifestBackfill {

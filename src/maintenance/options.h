@@ -24,7 +24,7 @@ struct MaintenanceOptions {
   Duration rebalance_delay = 5min;
   // Each node's copies are verified once in this time, unless that would exceed scrub_rate.
   Duration scrub_interval = 10min;
-  double scrub_rate = 8 * kMiB;  // Bytes per second and node.
+  double scrub_rate = 8 * kMiB;  // Bytes per second and disk.
   CompactionPolicy compaction;
   Duration compaction_interval = 10s;
 

@@ -5,15 +5,17 @@
 
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
+#include "maintenance/scrub_batch.h"
 #include "maintenance/verification.h"
+#include "proto/scans.pb.h"
 
 namespace stripeline {
 
 // Has every node read its copies in full, evenly spread over the scrub interval and within the
-// scrub rate, and reports those that differ from their records. No payload crosses the network.
+// scrub rate of each disk, and reports those that differ from their records. No payload crosses the
+// network. A new leader continues from the stored positions.
 //
-// It stores no progress. Copy IDs are random and each leader starts at a random one, so frequent
-// failovers favor no copy. It and its arguments live until the process ends.
+// It and its arguments live until the process ends.
 class Scrubber {
  public:
   Scrubber(const MaintenanceServices& services, MaintenanceMetrics& metrics)
@@ -27,18 +29,22 @@ class Scrubber {
 
  private:
   struct NodeScrub {
+    proto::CopyPosition position;  // Of the first copy that this pass has not read.
     size_t expedited_copy_count = 0;
+    TimePoint expedited_time;
     Condition expedited;
   };
 
+  Task<proto::ScrubProgress> LoadProgress();
+  Task<void> StoreProgressForever();
   Task<void> ScrubNodeForever(NodeId node);
-  // Scrubs the page of `request` and advances its token.
-  Task<absl::Status> ScrubPage(proto::ListNodeCopiesRequest& request);
-  Task<absl::Status> ScrubBatch(NodeId node, std::span<const ExpectedCopy> copies);
-  // Waits for the turn of the first few `copies`, and returns how many they are.
-  Task<size_t> WaitForBatch(NodeId node, std::span<const ExpectedCopy> copies);
-  // Returns the copy's share of a pass.
-  Duration GetDelay(NodeId node, const ExpectedCopy& copy) const;
+  // Scrubs one page from the node's position, and advances that.
+  Task<absl::Status> ScrubPage(NodeId node);
+  Task<absl::Status> ScrubBatch(MetaClient& meta, NodeId node,
+                                std::span<const ExpectedCopy> copies);
+  // Waits for the turn of the next batch, and removes that from `copies`.
+  Task<std::vector<ExpectedCopy>> WaitForBatch(NodeId node, std::vector<ExpectedCopy>& copies);
+  ScrubPace GetPace(NodeId node) const;
   bool CanScrub(NodeId node) const;
 
   const MaintenanceServices& services_;

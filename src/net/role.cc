@@ -26,13 +26,6 @@ namespace {
 
 constexpr Duration kFlushTimeout = 2s;
 
-absl::Status RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeErrnoStatus("getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  return setrlimit(RLIMIT_NOFILE, &limit) == 0 ? absl::OkStatus() : MakeErrnoStatus("setrlimit");
-}
-
 Task<PageResponse> ServeMonitoringPage(RoleContext* context, PageRequest request) {
   if (request.target == "/metrics") {
     context->update_metrics();
@@ -89,6 +82,13 @@ Task<void> ExitAfter(Task<void> task) {
 }
 
 }  // namespace
+
+absl::Status RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return MakeErrnoStatus("getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  return setrlimit(RLIMIT_NOFILE, &limit) == 0 ? absl::OkStatus() : MakeErrnoStatus("setrlimit");
+}
 
 absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
                      RoleFunction function) {

@@ -44,4 +44,7 @@ using RoleFunction = Task<absl::Status> (*)(RoleContext&);
 absl::Status RunRole(ClusterConfig config, Role role, const std::string& name,
                      RoleFunction function);
 
+// Raises the soft limit of open files to the hard one.
+absl::Status RaiseOpenFileLimit();
+
 }  // namespace stripeline

@@ -44,6 +44,7 @@ class Adoption {
       entry.set_block_id(file->copy.block_id());
       entry.set_disk_index(disk_index_);
       entry.set_is_version_1(file->is_version_1);
+      if (file->origin) entry.set_origin_block_id(file->origin->block_id());
       if (file->manifest) *entry.mutable_manifest() = *file->manifest;
     }
     if (offer.files().empty()) co_return std::move(result_);

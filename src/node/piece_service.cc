@@ -18,6 +18,7 @@
 #include "node/copy_shortener.h"
 #include "node/delete_condition.h"
 #include "node/disk_calls.h"
+#include "node/file_listing.h"
 #include "node/task_failure.h"
 #include "node/trailer_reader.h"
 
@@ -26,7 +27,6 @@ namespace {
 
 constexpr int kMaxVerifyCount = 1'000;
 constexpr int kMaxDeleteCount = 10'000;
-constexpr uint32_t kMaxListCount = 100'000;
 constexpr size_t kMaxLoggedCauseBytes = 200;
 
 constexpr Duration kAbandonedWriteAge = 5min;
@@ -67,6 +67,37 @@ Task<absl::StatusOr<proto::CopyReport>> VerifyOwnedSource(const DiskSet& disks,
   co_return co_await VerifySource(disks, IoClass::kScrub, copy);
 }
 
+Task<proto::VerifyCopiesResponse::Result> VerifyCopy(NodeContext& context,
+                                                     const proto::SourceCopy& copy,
+                                                     bool lists_intact_ranges) {
+  auto verification = VerifyOwnedSource(context.disks, copy);
+  if (const auto disk = context.disks.FindDisk(copy.disk_index()); disk.ok()) {
+    verification = AbandonIfUnavailable(*disk, std::move(verification));
+  }
+  absl::StatusOr<proto::CopyReport> report = co_await std::move(verification);
+  proto::VerifyCopiesResponse::Result result;
+  ByteRanges intact_ranges;
+  if (report.ok()) AppendRange(intact_ranges, {.end = copy.length()});
+  if (lists_intact_ranges && absl::IsDataLoss(report.status())) {
+    const auto ranges = co_await ListIntactRanges(context.disks, IoClass::kScrub, copy);
+    // If no chunk explains the failure, any of them may be wrong.
+    if (ranges.ok() && SumLengths(*ranges) < copy.length()) intact_ranges = *ranges;
+  }
+  if (report.ok() && copy.is_parity()) {
+    const absl::StatusOr<bool> lacks_manifest = co_await LacksManifest(context.disks, copy);
+    result.set_lacks_manifest(lacks_manifest.value_or(false));
+    if (!lacks_manifest.ok()) report = AttributeToSource(lacks_manifest.status(), copy.copy_id());
+  }
+  if (report.ok()) {
+    *result.mutable_report() = *std::move(report);
+  } else {
+    *result.mutable_failure() = ToTaskFailure(report.status());
+    if (lists_intact_ranges) *result.mutable_intact_runs() = EncodeRanges(intact_ranges);
+    if (absl::IsDataLoss(report.status())) context.metrics.bad_copies.Increment();
+  }
+  co_return result;
+}
+
 }  // namespace
 
 void PieceService::RegisterCustomerMethods(RpcServer& server) {
@@ -83,7 +114,10 @@ void PieceService::RegisterMaintenanceMethods(RpcServer& server, IoClass delete_
   server.Register<proto::ShortenCopyRequest>(std::bind_front(&ShortenCopy, std::ref(context_)));
   server.Register<proto::DeleteCopiesRequest>(
       std::bind_front(&PieceService::DeleteCopies, this, delete_class));
-  server.Register<proto::ListPiecesRequest>(std::bind_front(&PieceService::ListPieces, this));
+  server.Register<proto::ListPiecesRequest>(
+      std::bind_front(&ListPieces, std::cref(context_.disks)));
+  server.Register<proto::GetFileDigestsRequest>(
+      std::bind_front(&GetFileDigests, std::cref(context_.disks)));
 }
 
 Task<void> PieceService::DropAbandonedWrites() {
@@ -171,33 +205,22 @@ Task<absl::StatusOr<proto::VerifyCopiesResponse>> PieceService::VerifyCopies(
       CheckLimit("VerifyCopies: copy_count", request.copies_size(), kMaxVerifyCount));
   proto::VerifyCopiesResponse response;
   response.set_incarnation(context_.incarnation);
-  for (const proto::SourceCopy& copy : request.copies()) {
-    auto verification = VerifyOwnedSource(context_.disks, copy);
-    if (const auto disk = context_.disks.FindDisk(copy.disk_index()); disk.ok()) {
-      verification = AbandonIfUnavailable(*disk, std::move(verification));
-    }
-    absl::StatusOr<proto::CopyReport> report = co_await std::move(verification);
-    proto::VerifyCopiesResponse::Result& result = *response.add_results();
-    ByteRanges intact_ranges;
-    if (report.ok()) AppendRange(intact_ranges, {.end = copy.length()});
-    if (request.list_intact_ranges() && absl::IsDataLoss(report.status())) {
-      const auto ranges = co_await ListIntactRanges(context_.disks, IoClass::kScrub, copy);
-      // If no chunk explains the failure, any of them may be wrong.
-      if (ranges.ok() && SumLengths(*ranges) < copy.length()) intact_ranges = *ranges;
-    }
-    if (report.ok() && copy.is_parity()) {
-      const absl::StatusOr<bool> lacks_manifest = co_await LacksManifest(context_.disks, copy);
-      result.set_lacks_manifest(lacks_manifest.value_or(false));
-      if (!lacks_manifest.ok()) report = AttributeToSource(lacks_manifest.status(), copy.copy_id());
-    }
-    if (report.ok()) {
-      *result.mutable_report() = *std::move(report);
-    } else {
-      *result.mutable_failure() = ToTaskFailure(report.status());
-      if (request.list_intact_ranges()) *result.mutable_intact_runs() = EncodeRanges(intact_ranges);
-      if (absl::IsDataLoss(report.status())) context_.metrics.bad_copies.Increment();
-    }
+  std::map<DiskIndex, std::vector<int>> indexes_by_disk;
+  for (int index = 0; index < request.copies_size(); ++index) {
+    indexes_by_disk[request.copies(index).disk_index()].push_back(index);
+    response.add_results();
   }
+  const auto verify_in_order = [&](const std::vector<int>& indexes) -> Task<void> {
+    for (const int index : indexes) {
+      *response.mutable_results(index) =
+          co_await VerifyCopy(context_, request.copies(index), request.list_intact_ranges());
+    }
+  };
+  std::vector<Task<void>> disks;
+  disks.reserve(indexes_by_disk.size());
+  for (const auto& [disk_index, indexes] : indexes_by_disk)
+    disks.push_back(verify_in_order(indexes));
+  co_await WhenAll(std::move(disks));
   co_return response;
 }
 
@@ -287,31 +310,6 @@ Task<absl::StatusOr<std::vector<CopyId>>> PieceService::DeleteFromDisks(
     remaining_ids.insert(remaining_ids.end(), result->begin(), result->end());
   }
   co_return remaining_ids;
-}
-
-Task<absl::StatusOr<proto::ListPiecesResponse>> PieceService::ListPieces(
-    proto::ListPiecesRequest request) {
-  std::optional<CopyId> start_after;
-  if (!request.start_after_copy_id().empty()) {
-    CO_ASSIGN_OR_RETURN(start_after, CopyId::FromBytes(request.start_after_copy_id()));
-  }
-  const size_t limit =
-      request.limit() == 0 ? kMaxListCount : std::min(request.limit(), kMaxListCount);
-  std::vector<CopyId> copy_ids;
-  for (const auto& [index, disk] : context_.disks.ListDisks()) {
-    if (!IsWorking(*disk)) continue;
-    CO_ASSIGN_OR_RETURN(const std::vector<CopyId> found_ids,
-                        co_await RunOnStore(disk, IoClass::kScrub, [=](const PieceStore& store) {
-                          return store.ListPieces(start_after, limit + 1);
-                        }));
-    copy_ids.insert(copy_ids.end(), found_ids.begin(), found_ids.end());
-  }
-  std::ranges::sort(copy_ids);
-  proto::ListPiecesResponse response;
-  response.set_truncated(copy_ids.size() > limit);
-  copy_ids.resize(std::min(copy_ids.size(), limit));
-  for (const CopyId copy_id : copy_ids) response.add_copy_ids(copy_id.ToBytes());
-  co_return response;
 }
 
 }  // namespace stripeline

@@ -35,7 +35,6 @@ class PieceService {
   // Returns the copies that a disk did not remove.
   Task<absl::StatusOr<std::vector<CopyId>>> DeleteFromDisks(
       std::map<DiskIndex, std::vector<CopyId>> ids_by_disk, IoClass io_class, std::string cause);
-  Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
 
   NodeContext& context_;
   AppendService appends_;

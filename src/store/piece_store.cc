@@ -318,17 +318,19 @@ absl::StatusOr<bool> PieceStore::ContainsPiece(CopyId copy_id) const {
 }
 
 absl::StatusOr<std::vector<CopyId>> PieceStore::ListPieces(std::optional<CopyId> start_after,
-                                                           size_t limit) const {
+                                                           size_t limit, size_t end_prefix) const {
   std::vector<CopyId> copy_ids;
   const auto add_files = [&](const fs::path& directory) -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<CopyId> found_ids, ListCopyFiles(directory));
     for (const CopyId copy_id : found_ids) {
-      if (!start_after || copy_id > *start_after) copy_ids.push_back(copy_id);
+      if ((!start_after || copy_id > *start_after) && GetSubdirectoryIndex(copy_id) < end_prefix) {
+        copy_ids.push_back(copy_id);
+      }
     }
     return absl::OkStatus();
   };
   for (size_t index = start_after ? GetSubdirectoryIndex(*start_after) : 0;
-       index < kSubdirectoryCount && copy_ids.size() < limit; ++index) {
+       index < end_prefix && copy_ids.size() < limit; ++index) {
     if (!has_subdirectory_[index]) continue;
     const absl::Status status = add_files(GetSubdirectory(index));
     if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);

@@ -64,10 +64,11 @@ class PieceStore {
   absl::StatusOr<std::optional<std::string>> ReadManifestFile(CopyId copy_id) const;
 
   absl::StatusOr<bool> ContainsPiece(CopyId copy_id) const;
-  // Returns the first `limit` finished copies after `start_after`, sorted.
-  absl::StatusOr<std::vector<CopyId>> ListPieces(
-      std::optional<CopyId> start_after = std::nullopt,
-      size_t limit = std::numeric_limits<size_t>::max()) const;
+  // Returns the first `limit` finished copies after `start_after`, sorted, among those whose
+  // ID's first byte is below `end_prefix`.
+  absl::StatusOr<std::vector<CopyId>> ListPieces(std::optional<CopyId> start_after = std::nullopt,
+                                                 size_t limit = std::numeric_limits<size_t>::max(),
+                                                 size_t end_prefix = kSubdirectoryCount) const;
 
   // As ListPieces. Also corrects the usage for files that were lost or added outside the store.
   absl::StatusOr<std::vector<CopyId>> ListAndRecountPieces();

@@ -90,6 +90,7 @@ void Node::RegisterHandlers(RpcServer& server, TrafficClass traffic_class) {
   server.Register<proto::DeleteCopiesRequest>(std::bind_front(&Node::DeleteCopies, this));
   server.Register<proto::WritePieceRequest>(std::bind_front(&Node::WritePiece, this));
   server.Register<proto::ListPiecesRequest>(std::bind_front(&Node::ListPieces, this));
+  server.Register<proto::GetFileDigestsRequest>(std::bind_front(&Node::GetFileDigests, this));
   server.Register<proto::AdoptFilesRequest>(std::bind_front(&Node::AdoptFiles, this));
   server.Register<proto::VerifyCopiesRequest>(std::bind_front(&Node::VerifyCopies, this));
   server.Register<proto::RunTaskRequest>(std::bind_front(&Node::RunTask, this, traffic_class));

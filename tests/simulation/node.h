@@ -77,6 +77,8 @@ class Node final : public Process {
       proto::DeleteCopiesRequest request);
   Task<absl::StatusOr<proto::WritePieceResponse>> WritePiece(proto::WritePieceRequest request,
                                                              ServerCall& call);
+  Task<absl::StatusOr<proto::GetFileDigestsResponse>> GetFileDigests(
+      proto::GetFileDigestsRequest request);
   Task<absl::StatusOr<proto::ListPiecesResponse>> ListPieces(proto::ListPiecesRequest request);
   Task<absl::StatusOr<proto::AdoptFilesResponse>> AdoptFiles(proto::AdoptFilesRequest request);
   Task<absl::StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(

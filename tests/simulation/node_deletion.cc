@@ -4,6 +4,7 @@
 
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
+#include "metadata/copy_digest.h"
 #include "metadata/deletion_rule.h"
 #include "packing/trailer.h"
 #include "tests/simulation/invariants.h"
@@ -67,6 +68,18 @@ Task<absl::StatusOr<proto::ListPiecesResponse>> Node::ListPieces(
   co_return response;
 }
 
+Task<absl::StatusOr<proto::GetFileDigestsResponse>> Node::GetFileDigests(
+    proto::GetFileDigestsRequest request) {
+  proto::GetFileDigestsResponse response;
+  *response.mutable_digests() = MakeEmptyDigests();
+  for (const auto& [copy_id, file] : disk_.files()) {
+    if (GetOwnerGroup(copy_id) != request.group_id()) continue;
+    AddToDigest(*response.mutable_digests(static_cast<uint8_t>(copy_id.front())),
+                *CopyId::FromBytes(copy_id), /*disk_index=*/0, kUnknownFileLength);
+  }
+  co_return response;
+}
+
 Task<absl::StatusOr<proto::WritePieceResponse>> Node::WritePiece(proto::WritePieceRequest request,
                                                                  ServerCall& call) {
   STRIPELINE_CHECK(call.request_payload.size() == request.length());
@@ -104,6 +117,7 @@ Task<absl::StatusOr<proto::AdoptFilesResponse>> Node::AdoptFiles(proto::AdoptFil
     proto::AdoptFilesResponse::File& entry = *response.add_files();
     entry.set_copy_id(copy_id);
     entry.set_block_id(file.block_id);
+    if (origins.contains(copy_id)) entry.set_origin_block_id(origins[copy_id].block_id());
     if (const auto manifest = ReadTrailer<proto::ParityManifest>(TrailerKind::kParity, file)) {
       *entry.mutable_manifest() = *manifest;
     }

@@ -98,8 +98,8 @@ void Operator::DeleteRevivedObjects() {
 
 Task<bool> Operator::RunFsck() {
   // A late message may refer to these after the check.
-  MetaClient& meta = *new MetaClient(executor(), nullptr, world_.config);
-  ClusterViewWatcher& cluster = *new ClusterViewWatcher(executor(), meta);
+  MetaGroups& meta = *new MetaGroups(executor(), nullptr, world_.config);
+  ClusterViewWatcher& cluster = *new ClusterViewWatcher(executor(), meta.root());
   RpcClient& rpc = *new RpcClient(executor(), nullptr);
   FsckContext context{.meta = meta,
                       .cluster = cluster,
@@ -108,13 +108,16 @@ Task<bool> Operator::RunFsck() {
                                   .max_pieces_per_rack = world_.config.max_pieces_per_rack,
                                   .placement = *GetPlacementOptions(world_.config)}};
   const bool was_frozen = world_.meta->state().AreDeletesFrozen();
+  // The routine check after the faults is a full one.
+  if (was_frozen && timeline().DrawChance(0.7)) context.options.scope = FsckScope::kChanges;
   const absl::Status status = co_await stripeline::RunFsck(context, world_.config);
   spdlog::info("fsck: {} is_frozen={}", status.ToString(), context.report.are_deletes_frozen);
   for (const auto& [kind, detail] : context.report.problems) spdlog::info("{}: {}", kind, detail);
   for (const auto& [kind, count] : context.report.problem_counts) world_.Count("fsck_" + kind);
   if (!status.ok() || context.report.are_deletes_frozen) co_return false;
   if (was_frozen) world_.Count("unfreeze");
-  co_return !context.report.problem_counts.contains(kUnreadableObject);
+  co_return context.options.scope == FsckScope::kFull &&
+      !context.report.problem_counts.contains(kUnreadableObject);
 }
 
 }  // namespace stripeline::simulation
