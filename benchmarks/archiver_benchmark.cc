@@ -13,6 +13,7 @@
 #include <string>
 
 #include "benchmarks/archiver_benchmark/customer_load.h"
+#include "benchmarks/archiver_benchmark/fsck_measurement.h"
 #include "benchmarks/archiver_benchmark/job_measurement.h"
 #include "benchmarks/archiver_benchmark/metadata_loader.h"
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
@@ -23,6 +24,10 @@ namespace {
 struct Options {
   LoadOptions load;
   uint32_t restarted_node_count = 1000;
+  // Open blocks, pending copies and tombstones of a busy night. See journal/inventory-digests.md.
+  int differing_prefix_count = 10;
+  std::optional<FsckScope> fsck_scope;
+  double orphan_fraction = 0;
   double writes_per_s = 1000;
   double lookups_per_s = 2000;
   double max_job_s = 3600;
@@ -60,10 +65,17 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
     co_return absl::FailedPreconditionError(absl::StrFormat(
         "the load has node_count=%d, expected more than %d", node_count, restarted_count));
   }
-  const StubOptions running{.begin_node = restarted_count, .end_node = node_count};
+  const StubOptions running{.begin_node = restarted_count,
+                            .end_node = node_count,
+                            .orphan_fraction = options.orphan_fraction};
   CO_RETURN_IF_ERROR(StartStubNodes(config, running));
   CO_RETURN_IF_ERROR(co_await WaitForStubNodes(watcher, running));
   co_await Sleep(FromSeconds(options.settle_s));
+  if (options.fsck_scope) {
+    const auto report = co_await MeasureFsck(executor, tls, config, *options.fsck_scope);
+    if (report.ok()) std::cout << *report << '\n' << std::flush;
+    ExitWith(report.status());
+  }
 
   CustomerLoad customers(executor, meta, watcher);
   customers.StartWrites(options.writes_per_s);
@@ -71,7 +83,9 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
   ArchiverClient archiver(executor, tls, config);
   const absl::StatusOr<nlohmann::json> report = co_await (
       is_restart ? MeasureRestart(config, watcher, customers,
-                                  {.end_node = restarted_count, .is_restart = true},
+                                  {.end_node = restarted_count,
+                                   .is_restart = true,
+                                   .differing_prefix_count = options.differing_prefix_count},
                                   FromSeconds(options.settle_s))
                  : MeasureJob(config, archiver, customers, FromSeconds(options.max_job_s)));
   if (report.ok()) std::cout << *report << '\n' << std::flush;
@@ -96,6 +110,8 @@ int main(int argument_count, char** arguments) {
   load->add_flag("--fill-first-node", options.load.fills_first_node, "Like a node of r1");
   load->add_option("--uplink-mbit-s", options.load.racks.uplink_mbit_s);
   load->add_option("--slow-racks", options.load.racks.slow_rack_count, "The last, with 1 Gb/s");
+  load->add_option("--small-objects", options.load.small_object_count);
+  load->add_flag("!--without-digests", options.load.has_digests);
   benchmarks::StubOptions stub_options{.process_count = 1};
   CLI::App* stubs = app.add_subcommand("stubs", "Run a range of stub nodes until killed");
   stubs->add_option("--begin", stub_options.begin_node);
@@ -105,11 +121,21 @@ int main(int argument_count, char** arguments) {
   CLI::App* restart = app.add_subcommand("restart", "Restart many nodes at once");
   restart->add_option("--nodes", options.restarted_node_count);
   restart->add_option("--lookups-per-s", options.lookups_per_s);
-  for (CLI::App* command : {job, restart}) {
+  restart->add_option("--differing-prefixes", options.differing_prefix_count)
+      ->check(CLI::Range(0, 256));
+  CLI::App* fsck = app.add_subcommand("fsck", "Check the cluster");
+  using stripeline::FsckScope;
+  const std::map<std::string, FsckScope> scopes = {
+      {"full", FsckScope::kFull}, {"quick", FsckScope::kQuick}, {"changes", FsckScope::kChanges}};
+  std::string scope;
+  fsck->add_option("scope", scope)->required()->check(CLI::IsMember(scopes));
+  fsck->add_option("--orphan-fraction", options.orphan_fraction);
+  for (CLI::App* command : {job, restart, fsck}) {
     command->add_option("--writes-per-s", options.writes_per_s, "Block writes");
     command->add_option("--settle-seconds", options.settle_s, "Wait after the nodes are up");
   }
   CLI11_PARSE(app, argument_count, arguments);
+  if (fsck->parsed()) options.fsck_scope = scopes.at(scope);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 
   const auto config = stripeline::LoadClusterConfig(config_path);

@@ -3,7 +3,9 @@
 #
 #   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS job [--seconds 120]
 #   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS restart [--nodes 1000]
+#   benchmarks/archiver_scale.sh DIRECTORY NODES BLOCKS fsck full|quick|changes [--orphan-fraction 0.03]
 #
+# LOAD_OPTIONS may hold --small-objects=N or --without-digests.
 # DIRECTORY must not exist, and is deleted at the end. The archiver needs two descriptors a node.
 set -euo pipefail
 
@@ -18,6 +20,6 @@ mkdir "$directory"
 trap 'stripeline cluster down --dir "$directory" >&2; rm -r "$directory"' EXIT
 stripeline cluster up --dir "$directory" --racks 3 --nodes-per-rack 1 --only "${metas[@]}" >&2
 stripeline cluster down --dir "$directory" >&2
-"${benchmark[@]}" load --nodes "$node_count" --blocks "$block_count"
+"${benchmark[@]}" load --nodes "$node_count" --blocks "$block_count" ${LOAD_OPTIONS:-}
 stripeline cluster up --dir "$directory" --only "${metas[@]}" archiver0 >&2
 "${benchmark[@]}" "$@"

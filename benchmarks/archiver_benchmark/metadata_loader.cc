@@ -11,6 +11,7 @@
 
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
 #include "coding/reed_solomon.h"
+#include "metadata/copy_digest.h"
 #include "metadata/state_machine.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
@@ -40,7 +41,9 @@ class Loader {
     PlacePieces();
     RETURN_IF_ERROR(WriteBlocks());
     RETURN_IF_ERROR(WriteCopyIndex());
+    if (options_.has_digests) RETURN_IF_ERROR(WriteDigests());
     RETURN_IF_ERROR(WriteObjects());
+    RETURN_IF_ERROR(WriteSmallObjects());
     RETURN_IF_ERROR(WriteStripes());
     RETURN_IF_ERROR(WriteUnarchivedIndex());
     WriteCounters();
@@ -190,6 +193,25 @@ class Loader {
     return absl::OkStatus();
   }
 
+  absl::Status WriteDigests() {
+    std::vector<CopyDigests> digests(options_.racks.node_count, MakeEmptyDigests());
+    for (uint32_t block = 0; block < id_order_.size(); ++block) {
+      for (const NodeId node : GetHolders(block)) {
+        const CopyId copy_id = *CopyId::FromBytes(MakeCopyId(block, node));
+        AddToDigest(digests[node][static_cast<int>(GetCopyPrefix(copy_id))], copy_id, 0,
+                    kBlockBytes);
+      }
+    }
+    for (NodeId node = 0; node < digests.size(); ++node) {
+      for (int prefix = 0; prefix < digests[node].size(); ++prefix) {
+        if (digests[node][prefix].copy_count() == 0) continue;
+        RETURN_IF_ERROR(Put(MakeKey(Table::kCopyDigest, node, static_cast<uint8_t>(prefix)),
+                            digests[node][prefix]));
+      }
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status WriteStripes() {
     proto::StripeRecord record;
     record.set_committed_at_unix_ms(now_unix_ms_);
@@ -221,6 +243,20 @@ class Loader {
     return absl::OkStatus();
   }
 
+  // Each lies in a random block, as packed objects do.
+  absl::Status WriteSmallObjects() {
+    std::mt19937_64 random(options_.small_object_count);
+    proto::ObjectRecord record;
+    record.set_size(kMiB);
+    record.add_extents()->set_length(kMiB);
+    for (uint64_t index = 0; index < options_.small_object_count; ++index) {
+      record.set_key(absl::StrFormat("~photo/%012d.jpg", index));
+      record.mutable_extents(0)->set_block_id(MakeBlockId(random() % id_order_.size()));
+      RETURN_IF_ERROR(Put(metadata::MakeObjectKey(kColdBucket, record.key()), record));
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status WriteUnarchivedIndex() {
     proto::UnarchivedRecord record;
     record.set_written_at_unix_ms(now_unix_ms_);
@@ -238,6 +274,7 @@ class Loader {
     const auto block_count = static_cast<int64_t>(holders_.size());
     const int64_t bytes = block_count * static_cast<int64_t>(kBlockBytes);
     state.GetCursors().set_last_write_sequence(block_count);
+    state.GetCursors().mutable_copy_digests()->set_is_finished(options_.has_digests);
     state.AddSpace(Space::kObjectCountFieldNumber, block_count / kBlocksPerColdObject);
     state.AddSpace(Space::kObjectBytesFieldNumber, bytes);
     state.AddSpace(Space::kReplicatedBlockCountFieldNumber, block_count);

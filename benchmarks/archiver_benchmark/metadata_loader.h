@@ -27,6 +27,9 @@ struct LoadOptions {
   // The pieces in each rack of a stripe. A last single piece is in a slow rack, if there are any.
   std::vector<uint32_t> layout = {3, 3, 3, 3, 2};
   bool fills_first_node = false;  // Gives r0n0 as many pieces as a node of r1.
+  // They share the bytes of the other objects, so such a load suits only fsck.
+  uint64_t small_object_count = 0;
+  bool has_digests = true;  // Otherwise the metas migrate the load, as one of version 0.2.1.
 };
 
 // Writes the stub nodes, both buckets, the blocks and the stripes with their indexes into the

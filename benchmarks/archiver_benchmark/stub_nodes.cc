@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "benchmarks/archiver_benchmark/stub_files.h"
 #include "benchmarks/archiver_benchmark/stub_flows.h"
 #include "client/meta_client.h"
 #include "coding/fingerprint.h"
@@ -31,7 +32,6 @@ constexpr int kHostsPerSubnet = 250;
 constexpr uint64_t kCapacityBytes = 100'000 * kGiB;
 constexpr double kNodeRate = 25'000 * kBytesPerMegabit;
 constexpr double kSlowRate = 1000 * kBytesPerMegabit;
-constexpr uint32_t kCopiesPerPage = 1000;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kViewPollInterval = 500ms;
 constexpr Duration kHeartbeatInterval = 1s;
@@ -78,7 +78,7 @@ class StubProcess {
     return CreateMutualTls(identity, authority_.certificate);
   }
 
-  absl::Status StartServer(const proto::NodeDeclaration& stub, uint64_t incarnation,
+  absl::Status StartServer(NodeId node, const proto::NodeDeclaration& stub, uint64_t incarnation,
                            const TlsContext& tls) {
     RpcServer& server = servers_.emplace_back(executor_, tls);
     server.Register<proto::RunTaskRequest>(
@@ -90,9 +90,11 @@ class StubProcess {
           flows_.SetRates(request);
           co_return proto::SetRatesResponse();
         });
+    RegisterFileMethods(server, *shared_meta_, node, incarnation, options_.orphan_fraction);
     RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>(server);
     RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>(server);
     const Address address{.host = stub.host(), .port = kStubPort};
+    if (options_.orphan_fraction > 0) RETURN_IF_ERROR(server.Listen(address).status());
     for (const int offset : {kArchivalPortOffset, kRepairPortOffset}) {
       RETURN_IF_ERROR(server.Listen(address.WithPortOffset(offset)).status());
     }
@@ -112,7 +114,7 @@ class StubProcess {
     CO_ASSIGN_OR_RETURN(const TlsContext stub_tls, CreateStubTls(loaded.declaration()));
     CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
     const uint64_t incarnation = registered.node().incarnation();
-    CO_RETURN_IF_ERROR(StartServer(loaded.declaration(), incarnation, stub_tls));
+    CO_RETURN_IF_ERROR(StartServer(node, loaded.declaration(), incarnation, stub_tls));
     Spawn(executor_, SendHeartbeats(meta, node, incarnation));
     while (!(co_await Reconcile(*meta, node, incarnation)).ok()) co_await Sleep(kRetryDelay);
     Spawn(executor_, RenewLeases(node, incarnation, stub_tls));
@@ -128,10 +130,7 @@ class StubProcess {
 
   Task<absl::Status> Reconcile(MetaClient& meta, NodeId node, uint64_t incarnation) const {
     if (options_.is_restart) {
-      proto::ListNodeCopiesRequest listing;
-      listing.set_node_id(node);
-      listing.set_limit(kCopiesPerPage);
-      CO_RETURN_IF_ERROR(co_await meta.VisitPages(listing, [](const auto& /*page*/) {}));
+      CO_RETURN_IF_ERROR(co_await ReadDifferingCopies(meta, node, options_.differing_prefix_count));
     }
     proto::ReconcileNodeRequest report;
     report.set_node_id(node);

@@ -12,9 +12,11 @@ struct StubOptions {
   NodeId begin_node = 0;
   NodeId end_node = 0;
   // If set, all stubs start at once, and each opens its own connections to the metadata service and
-  // lists its copies, as a restarted node does.
+  // lists the copies whose digests differ, as a restarted node does.
   bool is_restart = false;
-  int process_count = 6;  // Each stub needs up to ten file descriptors.
+  int differing_prefix_count = 0;
+  double orphan_fraction = 0;  // See stub_files.h.
+  int process_count = 6;       // Each stub needs up to ten file descriptors.
 };
 
 // Every stub stores zeros, whose fingerprint is zero, so the commit's parity check passes.

@@ -14,7 +14,7 @@ inline constexpr const char* kUnconfirmedFile = "unconfirmed_file";
 
 struct FsckReport {
   struct Problem {
-    std::string kind;  // Such as "corrupt_copy"; docs/recovery.md lists them.
+    std::string kind;  // Such as "corrupt_copy"; docs/repair.md lists them.
     std::string detail;
   };
   static constexpr size_t kMaxListedProblems = 1000;

@@ -19,6 +19,9 @@ STUB_OPTIONS = "--settle-seconds 1 --writes-per-s 50"
 RUNS = {
     f"archiver_scale.sh c 320 100 job --seconds 120 {STUB_OPTIONS}": '"state":"done"',
     f"archiver_scale.sh c 160 100 restart --nodes 8 {STUB_OPTIONS}": '"reconcile_s"',
+    f"archiver_scale.sh c 160 1000 fsck changes --orphan-fraction 0.1 {STUB_OPTIONS}": (
+        r'"problem_counts":\{"orphan_file":\d+\}'
+    ),
     "compaction.py --size-mib 12 --racks 5 --nodes-per-rack 4 --rounds 2 --max-block-size 64KiB "
     "--setting 'compaction_interval = \"100ms\"'": "every byte is exact",
     "compare_s3.py --systems stripeline-https --runs 1 --scale 0.002 --rows 4k$": (
