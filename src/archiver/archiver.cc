@@ -93,7 +93,7 @@ class Archiver {
   }
 
   Task<std::string> RenderPage(std::string job_id) {
-    const ClusterReport report = co_await CollectClusterReport(context_.config, meta_);
+    const ClusterReport report = co_await CollectClusterReport(context_.config, groups_);
     if (!job_id.empty()) co_return RenderJobPage(job_id, report);
     if (auto snapshot = GetSnapshot()) {
       *snapshot->job.mutable_record()->mutable_profile() = leader_->GetLatestJobProfile();

@@ -14,11 +14,13 @@
 #include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
+#include "cli/redundancy_request.h"
 #include "client/node_declaration.h"
 #include "maintenance/group_lookup.h"
 #include "maintenance/options.h"
 #include "metadata/disk_state.h"
 #include "monitoring/drain_state.h"
+#include "monitoring/redundancy_format.h"
 #include "pricing/link_prices.h"
 #include "repair/repair_step.h"
 
@@ -52,6 +54,7 @@ struct DrainTarget {
 // the node's copies whose disk is unknown.
 struct RemainingCopies {
   std::vector<std::string> block_ids;
+  GroupId meta_group = kRootGroup;  // Of those blocks.
   uint64_t tombstone_count = 0;
   uint64_t pending_count = 0;
   uint64_t spare_count = 0;
@@ -86,12 +89,12 @@ Task<absl::Status> SetDraining(MetaClient& meta, DrainTarget target, bool is_dra
 
 // Reads the copy index up to the target's first kGroupPageSize blocks. The index is by node, so a
 // disk's copies may begin on any page.
-Task<absl::StatusOr<RemainingCopies>> ListRemainingCopies(MetaClient& meta, DrainTarget target) {
+Task<absl::Status> AddRemainingCopies(MetaClient& meta, DrainTarget target,
+                                      RemainingCopies& remaining) {
   const DiskMask disks = target.disk == kAnyDisk ? ~DiskMask() : DiskMask().set(target.disk);
   proto::ListNodeCopiesRequest request;
   request.set_node_id(target.node);
   request.set_limit(kGroupPageSize);
-  RemainingCopies remaining;
   std::vector<std::string>& block_ids = remaining.block_ids;
   do {
     CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(request));
@@ -105,6 +108,16 @@ Task<absl::StatusOr<RemainingCopies>> ListRemainingCopies(MetaClient& meta, Drai
     request.set_page_token(page.next_page_token());
   } while (block_ids.size() < kGroupPageSize && !request.page_token().empty());
   block_ids.resize(std::min<size_t>(block_ids.size(), kGroupPageSize));
+  co_return absl::OkStatus();
+}
+
+// Stops at the first metadata group that has blocks on the target.
+Task<absl::StatusOr<RemainingCopies>> ListRemainingCopies(MetaGroups& groups, DrainTarget target) {
+  RemainingCopies remaining;
+  for (GroupId group = 0; group < groups.group_count() && remaining.block_ids.empty(); ++group) {
+    remaining.meta_group = group;
+    CO_RETURN_IF_ERROR(co_await AddRemainingCopies(groups.group(group), target, remaining));
+  }
   co_return remaining;
 }
 
@@ -137,7 +150,8 @@ Task<absl::Status> CheckDrainCanProgress(const ClusterConfig& config, MetaConnec
   }
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions options, ParseMaintenanceOptions(config));
   CO_ASSIGN_OR_RETURN(const std::vector<ProtectionGroup> groups,
-                      co_await LookupBlockGroups(connection.meta, remaining.block_ids));
+                      co_await LookupBlockGroups(connection.groups.group(remaining.meta_group),
+                                                 remaining.block_ids));
   const Topology& topology = connection.cluster.topology();
   const ReplicaPlacer placer(topology, options.placement);
   const LinkPrices prices = ComputeIdlePrices(topology, topology.GetLinkCaps());
@@ -176,7 +190,8 @@ void PrintAwaitedOperations(const RemainingCopies& remaining) {
                 remaining.tombstone_count, remaining.pending_count);
 }
 
-void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTarget>& targets) {
+void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTarget>& targets,
+                   const proto::RedundancyReport& report) {
   uint64_t copy_count = 0;
   uint64_t used_bytes = 0;
   const auto add_load = [&](const auto& load) {
@@ -192,8 +207,15 @@ void PrintProgress(const ClusterViewWatcher& cluster, const std::vector<DrainTar
       add_load(status.load().disks(static_cast<int>(target.disk)));
     }
   }
-  if (copy_count == 0) return;
-  absl::FPrintF(stderr, "%d copies (%s) left\n", copy_count, FormatByteSize(used_bytes));
+  if (copy_count > 0) {
+    absl::FPrintF(stderr, "%d copies (%s) left\n", copy_count, FormatByteSize(used_bytes));
+  }
+  // The copies of a dead node are rebuilt.
+  const bool is_rebuild = report.drain().remaining_bytes() == 0;
+  const auto progress = is_rebuild ? GetRepairProgress(report) : report.drain();
+  if (progress.remaining_bytes() == 0) return;
+  absl::FPrintF(stderr, "in the cluster: %s\n",
+                DescribeProgress(progress, is_rebuild ? "rebuild" : "move"));
 }
 
 Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& connection,
@@ -217,14 +239,14 @@ Task<absl::Status> WaitUntilDrained(ClientContext& context, MetaConnection& conn
       }
       const TimePoint start_time = Clock::now();
       CO_ASSIGN_OR_RETURN(const RemainingCopies remaining,
-                          co_await ListRemainingCopies(connection.meta, *draining));
+                          co_await ListRemainingCopies(connection.groups, *draining));
       CO_RETURN_IF_ERROR(AddContext(
           co_await CheckDrainCanProgress(context.config, connection, *draining, remaining),
           kBlockedContext));
       const Duration idle_time = kCheckIdleFactor * (Clock::now() - start_time);
       next_report_time = Clock::now() + std::max(kProgressInterval, idle_time);
       if (!context.is_json) {
-        PrintProgress(connection.cluster, targets);
+        PrintProgress(connection.cluster, targets, co_await FetchRedundancy(context));
         PrintAwaitedOperations(remaining);
       }
     }

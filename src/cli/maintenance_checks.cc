@@ -115,9 +115,10 @@ Task<absl::Status> CheckDataStaysReadable(MetaConnection& connection, std::set<N
     }
   };
   std::vector<Task<absl::Status>> scans;
-  scans.reserve(nodes.size());
-  for (const NodeId node : nodes) {
-    scans.push_back(VisitNodeGroups(connection.meta, node, ~DiskMask(), visit));
+  for (GroupId group = 0; group < connection.groups.group_count(); ++group) {
+    for (const NodeId node : nodes) {
+      scans.push_back(VisitNodeGroups(connection.groups.group(group), node, ~DiskMask(), visit));
+    }
   }
   for (const absl::Status& status : co_await WhenAll(std::move(scans))) CO_RETURN_IF_ERROR(status);
   if (unreadable_ids.empty()) co_return absl::OkStatus();

@@ -10,8 +10,9 @@
 #include "base/version.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
-#include "client/archiver_client.h"
+#include "cli/redundancy_request.h"
 #include "metadata/disk_state.h"
+#include "monitoring/group_health.h"
 #include "monitoring/redundancy_format.h"
 
 namespace stripeline {
@@ -20,8 +21,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kMetaTimeout = 5s;
-// Above the time for which the leader waits for a complete count.
-constexpr Duration kRedundancyTimeout = 7s;
 
 json DescribeProcesses(const std::vector<ProcessHealth>& processes) {
   json entries = json::array();
@@ -98,6 +97,17 @@ json DescribeSpace(const proto::SpaceCounters& space) {
   return counters;
 }
 
+json DescribeGroups(const GroupHealth& health) {
+  json groups = json::array();
+  for (const auto& space : health) {
+    groups.push_back({{"id", groups.size()},
+                      {"state", space.ok() ? "up" : "down"},
+                      {"object_count", space.ok() ? json(space->object_count()) : json()},
+                      {"stripe_count", space.ok() ? json(space->stripe_count()) : json()}});
+  }
+  return groups;
+}
+
 // Returns what remains of an upgrade, or null.
 json DescribeUpgrade(const proto::ClusterView& view) {
   const auto node_count = std::ranges::count_if(view.nodes(), AwaitsManifests);
@@ -110,15 +120,8 @@ bool HasLeader(const RoleHealth& role) {
   return std::ranges::any_of(role.processes, &ProcessHealth::is_leader);
 }
 
-Task<proto::RedundancyReport> FetchRedundancy(ClientContext& context) {
-  ArchiverClient client(context.executor, context.tls, context.config);
-  const auto report = co_await client.Call<proto::RedundancyReport>(
-      proto::GetRedundancyRequest(), {.total_timeout = kRedundancyTimeout});
-  co_return report.value_or(proto::RedundancyReport());
-}
-
 void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
-                 const std::vector<ProcessHealth>& disks,
+                 const std::vector<ProcessHealth>& disks, const GroupHealth& groups,
                  const proto::RedundancyReport& redundancy) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
@@ -140,6 +143,7 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
     absl::PrintF("%-11s%s\n", title, text);
   for (const RoleHealth& role : roles)
     absl::PrintF("%-11s%s\n", role.title, SummarizeStates(role.processes));
+  if (groups.size() > 1) absl::PrintF("Groups     %s\n", SummarizeGroups(groups));
   absl::PrintF("Versions   %s\n", SummarizeVersions(roles));
   if (const json& upgrade = status["upgrade"]; !upgrade.is_null()) {
     absl::PrintF("Upgrade    unfinished: %s\n",
@@ -173,11 +177,21 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   CO_RETURN_IF_ERROR(AddContext(view_status, "metas: " + SummarizeStates(metas.processes)));
   const RoleHealth nodes{"Nodes", ListNodeHealth(context.config, connection.cluster)};
   proto::RedundancyReport redundancy;
-  if (HasLeader(archivers)) redundancy = co_await FetchRedundancy(context);
+  GroupHealth groups;
+  const auto fetch_redundancy = [&]() -> Task<void> {
+    if (HasLeader(archivers)) redundancy = co_await FetchRedundancy(context);
+  };
+  const auto probe_groups = [&]() -> Task<void> {
+    groups = co_await ProbeGroups(connection.groups, view);
+  };
+  std::vector<Task<void>> requests;
+  requests.push_back(fetch_redundancy());
+  requests.push_back(probe_groups());
+  co_await WhenAll(std::move(requests));
   const json status = {
       {"cluster_id", EncodeHex(view.cluster().cluster_id())},
-      {"ready",
-       HasLeader(archivers) && std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
+      {"ready", HasLeader(archivers) && AreGroupsUp(groups) &&
+                    std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
       {"policy_suspended", view.cluster().is_policy_suspended()},
       {"deletes_frozen", view.cluster().deletes_frozen()},
       {"cluster_version", view.cluster().format_version()},
@@ -186,6 +200,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
       {"redundancy", DescribeRedundancyCounts(redundancy)},
       {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},
       {"metas", DescribeProcesses(metas.processes)},
+      {"metadata_groups", DescribeGroups(groups)},
       {"archivers", DescribeProcesses(archivers.processes)},
       {"gateways", DescribeProcesses(gateways.processes)},
       {"space", DescribeSpace(view.space())}};
@@ -193,7 +208,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
     PrintJson(status);
   } else {
     PrintStatus(status, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster),
-                redundancy);
+                groups, redundancy);
   }
   co_return absl::OkStatus();
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kShareUpdateInterval = 250ms;
 // A smaller change of a link's share is not worth new rates.
 constexpr double kShareStep = 0.02;
+// A link with less than this part of the bytes of a plan's busiest has only its acknowledgements.
+constexpr float kMinPayloadFraction = 0.15;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
 
 Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanPriority priority,
                                                          Duration timeout) {
-  WaitingPlan waiting{.transfer = scheduler_.CreateTransfer(plan)};
+  WaitingPlan waiting{.transfer = scheduler_.CreateTransfer(plan), .rank = priority.rank};
   std::vector<LinkId> urgent_links;
   for (const Flow& flow : waiting.transfer.flows) {
     if (!priority.is_urgent) break;
@@ -36,7 +38,7 @@ Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanP
                                      [&](LinkId link) { urgent_links.push_back(link); });
   }
   CountUrgentPlan(urgent_links, 1);
-  const auto entry = waiting_plans_.emplace(priority.rank, &waiting);
+  const auto entry = waiting_plans_.insert(waiting_plans_.end(), &waiting);
   if (!std::exchange(is_scheduler_running_, true)) Spawn(channel_.executor(), RunScheduler());
   co_await waiting.is_admitted.WaitUntil(Clock::now() + timeout);
   waiting_plans_.erase(entry);
@@ -135,12 +137,47 @@ void PlanRunner::UpdateBudgets(TimePoint now) {
 
 void PlanRunner::AdmitWaitingPlans() {
   std::optional<int> current_rank;
-  for (const auto& [rank, waiting] : waiting_plans_) {
+  for (WaitingPlan* waiting : SortWaitingPlans()) {
+    const int rank = waiting->rank;
     if (std::exchange(current_rank, rank) != rank) scheduler_.ComputeReservations(rank);
-    if (waiting->grant || !scheduler_.CanAdmit(waiting->transfer)) continue;
+    if (!scheduler_.CanAdmit(waiting->transfer)) continue;
     waiting->grant = scheduler_.Add(std::move(waiting->transfer), rank);
     waiting->is_admitted.Set();
   }
+}
+
+// The link with the longest backlog decides when a rebuild ends, so it must never idle.
+std::vector<PlanRunner::WaitingPlan*> PlanRunner::SortWaitingPlans() {
+  std::vector<WaitingPlan*> plans;
+  for (WaitingPlan* waiting : waiting_plans_) {
+    if (!waiting->grant) plans.push_back(waiting);
+  }
+  if (plans.size() < 2) return plans;
+  std::vector<double> backlog_bytes(scheduler_.remaining_bytes().begin(),
+                                    scheduler_.remaining_bytes().end());
+  for (const WaitingPlan* waiting : plans) {
+    for (const LinkDemand& demand : waiting->transfer.demand) {
+      backlog_bytes[demand.link] += demand.wire_bytes;
+    }
+  }
+  for (WaitingPlan* waiting : plans) {
+    waiting->backlog_s = 0;
+    float max_bytes = 0;
+    for (const LinkDemand& demand : waiting->transfer.demand) {
+      if (GetLinkKind(demand.link) != LinkKind::kDisk)
+        max_bytes = std::max(max_bytes, demand.wire_bytes);
+    }
+    for (const LinkDemand& demand : waiting->transfer.demand) {
+      if (demand.wire_bytes < kMinPayloadFraction * max_bytes) continue;
+      waiting->backlog_s =
+          std::max(waiting->backlog_s,
+                   backlog_bytes[demand.link] / scheduler_.ledger().GetBudget(demand.link));
+    }
+  }
+  std::ranges::sort(plans, {}, [](const WaitingPlan* waiting) {
+    return std::pair(waiting->rank, -waiting->backlog_s);
+  });
+  return plans;
 }
 
 }  // namespace stripeline

@@ -4,7 +4,7 @@
 
 #include <functional>
 #include <limits>
-#include <map>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -58,6 +58,8 @@ class PlanRunner {
  private:
   struct WaitingPlan {
     Transfer transfer;
+    int rank = 0;
+    double backlog_s = 0;
     std::optional<TransferId> grant;
     Event is_admitted;
   };
@@ -65,6 +67,8 @@ class PlanRunner {
   // Runs while plans wait or hold grants.
   Task<void> RunScheduler();
   void AdmitWaitingPlans();
+  // Returns them by rank, and then by the backlog of their busiest link, longest first.
+  std::vector<WaitingPlan*> SortWaitingPlans();
   void PublishRates();
   void CountUrgentPlan(const std::vector<LinkId>& links, int count);
   void UpdateBudgets(TimePoint now);
@@ -78,7 +82,7 @@ class PlanRunner {
   std::vector<double> urgent_shares_;
   TimePoint next_share_update_time_;
   absl::flat_hash_map<TransferId, std::vector<LinkId>> urgent_links_;
-  std::multimap<int, WaitingPlan*> waiting_plans_;  // By rank, then in order of arrival.
+  std::list<WaitingPlan*> waiting_plans_;
   absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
   bool is_scheduler_running_ = false;
   Event has_events_;

@@ -21,7 +21,8 @@ Task<absl::Status> ReadMetadata(MetaClient& meta, ClusterViewWatcher& cluster,
 
 }  // namespace
 
-Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient& meta) {
+Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaGroups& groups) {
+  MetaClient& meta = groups.root();
   ClusterReport report;
   ClusterViewWatcher cluster(co_await asio::this_coro::executor, meta);
   const absl::Status status = co_await ReadMetadata(meta, cluster, report);
@@ -30,6 +31,7 @@ Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient
   if (status.ok()) {
     report.roles.insert(report.roles.begin(), {"Nodes", ListNodeHealth(config, cluster)});
     report.disks = ListDiskHealth(cluster);
+    report.groups = co_await ProbeGroups(groups, cluster.view());
   }
   co_return report;
 }

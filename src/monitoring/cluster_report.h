@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/cluster_view.h"
+#include "monitoring/group_health.h"
 #include "monitoring/process_health.h"
 #include "proto/archiver.pb.h"
 
@@ -15,10 +16,11 @@ struct ClusterReport {
   std::string metadata_error;
   std::vector<RoleHealth> roles;
   std::vector<ProcessHealth> disks;
+  GroupHealth groups;
   std::vector<proto::JobStatus> history;  // Newest first.
 };
 
 // Returns within a few seconds, whatever is down.
-Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaClient& meta);
+Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaGroups& groups);
 
 }  // namespace stripeline

@@ -24,10 +24,7 @@ std::string DescribeCounts(const proto::RedundancyReport::Counts& counts, const 
 }
 
 std::string DescribeRepair(const proto::RedundancyReport& report) {
-  proto::RedundancyReport::Progress progress;
-  progress.set_remaining_bytes(report.degraded().missing_bytes());
-  progress.set_bytes_per_second(report.repair_bytes_per_second());
-  progress.set_eta_s(report.repair_eta_s());
+  const proto::RedundancyReport::Progress progress = GetRepairProgress(report);
   if (progress.remaining_bytes() > 0) return DescribeProgress(progress, "rebuild");
   return GetIncompleteCause(report).empty() ? "no backlog" : "unknown";
 }
@@ -41,6 +38,14 @@ bool HasMissingCopies(const proto::RedundancyReport& report) {
 bool IsRedundancyFull(const proto::RedundancyReport& report) {
   return !HasMissingCopies(report) && report.misplaced_blocks() == 0 &&
          GetIncompleteCause(report).empty();
+}
+
+proto::RedundancyReport::Progress GetRepairProgress(const proto::RedundancyReport& report) {
+  proto::RedundancyReport::Progress progress;
+  progress.set_remaining_bytes(report.degraded().missing_bytes());
+  progress.set_bytes_per_second(report.repair_bytes_per_second());
+  progress.set_eta_s(report.repair_eta_s());
+  return progress;
 }
 
 std::string DescribeRedundancy(const proto::RedundancyReport& report) {

@@ -10,6 +10,7 @@ namespace stripeline {
 
 bool HasMissingCopies(const proto::RedundancyReport& report);
 bool IsRedundancyFull(const proto::RedundancyReport& report);
+proto::RedundancyReport::Progress GetRepairProgress(const proto::RedundancyReport& report);
 
 // Returns a text such as "12 blocks and 3 stripes degraded".
 std::string DescribeRedundancy(const proto::RedundancyReport& report);

@@ -173,6 +173,9 @@ std::string RenderHealth(const ClusterReport& report, const proto::RedundancyRep
     html += RenderHealthRow(role.title, SummarizeStates(role.processes),
                             std::ranges::all_of(role.processes, &ProcessHealth::IsServing));
   }
+  if (report.groups.size() > 1) {
+    html += RenderHealthRow("Groups", SummarizeGroups(report.groups), AreGroupsUp(report.groups));
+  }
   if (!report.disks.empty()) {
     html += RenderHealthRow("Disks", SummarizeStates(report.disks),
                             std::ranges::all_of(report.disks, &ProcessHealth::IsServing));
