@@ -23,6 +23,7 @@ REBUILD_KEYS = ("rebuild_s", "rebuild_bound_s", "rebuild_bound_ratio", "repair_c
 _RACK_LOSS_CROSSING_COUNT = 3.4
 _NODE_LOSS_CROSSING_COUNT = 3.1
 _DEFAULT_URGENT_REPAIR_SHARE = 0.5
+_DETECTION_S = 5
 # Scrub requests and deletes use the repair port too, but far less than this part of its peak.
 _START_RATE_FRACTION = 0.05
 
@@ -54,6 +55,8 @@ def wait_for_rebuild(
     admin: ClusterAdmin, targets: Sequence[str], start_time: float, timeout_s: float
 ) -> Loss:
     """Drains the dead `targets`, which skips the repair delay, and waits until they are drained."""
+    # A drain of nodes that still count as running would try to copy from them.
+    time.sleep(max(start_time + _DETECTION_S - time.time(), 0))
     failure = ""
     try:
         for is_awaited in (False, True):

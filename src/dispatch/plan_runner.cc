@@ -1,15 +1,12 @@
 #include "dispatch/plan_runner.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace stripeline {
 namespace {
 
-constexpr Duration kShareUpdateInterval = 250ms;
-// A smaller change of a link's share is not worth new rates.
-constexpr double kShareStep = 0.02;
+constexpr Duration kLoadUpdateInterval = 250ms;
 // A link with less than this part of the bytes of a plan's busiest has only its acknowledgements.
 constexpr float kMinPayloadFraction = 0.15;
 
@@ -19,39 +16,29 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
                        double base_share, GetLinkRate get_archival_rate)
     : channel_(channel),
       scheduler_(channel.directory().topology(), ledger_options),
-      base_share_(base_share),
+      shares_(channel.directory().topology(),
+              {.base_share = base_share,
+               .urgent_share = ledger_options.share_override,
+               .headroom_fraction = ledger_options.headroom_fraction}),
       get_archival_rate_(std::move(get_archival_rate)) {
-  channel.directory().Subscribe({.on_topology_change = [this] {
-    scheduler_.RefreshBudgets();
-    urgent_plan_counts_.resize(directory().topology().link_id_limit());
-    next_share_update_time_ = {};
-  }});
+  channel.directory().Subscribe({.on_topology_change = [this] { scheduler_.RefreshBudgets(); }});
 }
 
 Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanPriority priority,
                                                          Duration timeout) {
   WaitingPlan waiting{.transfer = scheduler_.CreateTransfer(plan), .rank = priority.rank};
-  std::vector<LinkId> urgent_links;
-  for (const Flow& flow : waiting.transfer.flows) {
-    if (!priority.is_urgent) break;
-    directory().topology().VisitPath(flow.source, flow.destination,
-                                     [&](LinkId link) { urgent_links.push_back(link); });
-  }
-  CountUrgentPlan(urgent_links, 1);
+  if (priority.is_urgent) shares_.CountUrgentPlan(waiting.transfer.flows, 1);
   const auto entry = waiting_plans_.insert(waiting_plans_.end(), &waiting);
   if (!std::exchange(is_scheduler_running_, true)) Spawn(channel_.executor(), RunScheduler());
   co_await waiting.is_admitted.WaitUntil(Clock::now() + timeout);
   waiting_plans_.erase(entry);
-  if (waiting.grant) {
-    urgent_links_[*waiting.grant] = std::move(urgent_links);
-  } else {
-    CountUrgentPlan(urgent_links, -1);
-  }
+  if (priority.is_urgent && waiting.grant) urgent_grants_.insert(*waiting.grant);
+  if (priority.is_urgent && !waiting.grant) shares_.CountUrgentPlan(waiting.transfer.flows, -1);
   co_return waiting.grant;
 }
 
 void PlanRunner::ReleaseGrant(TransferId grant) {
-  if (const auto links = urgent_links_.extract(grant)) CountUrgentPlan(links.mapped(), -1);
+  if (urgent_grants_.erase(grant) > 0) shares_.CountUrgentPlan(scheduler_.Find(grant)->flows, -1);
   scheduler_.Remove(grant);
   executions_.erase(grant);
   has_events_.Set();
@@ -102,33 +89,21 @@ Task<void> PlanRunner::RunScheduler() {
 void PlanRunner::PublishRates() {
   const Topology& topology = directory().topology();
   for (const LinkId link : topology.links()) {
-    channel_.directory().SetRepairRate(link, std::min(scheduler_.ledger().GetGrantedRate(link),
-                                                      base_share_ * topology.link_rate(link)));
-  }
-}
-
-void PlanRunner::CountUrgentPlan(const std::vector<LinkId>& links, int count) {
-  for (const LinkId link : links) {
-    if (link < urgent_plan_counts_.size()) urgent_plan_counts_[link] += count;
+    channel_.directory().SetRepairRate(
+        link, std::min(scheduler_.ledger().GetGrantedRate(link),
+                       shares_.options().base_share * topology.link_rate(link)));
   }
 }
 
 void PlanRunner::UpdateBudgets(TimePoint now) {
-  const Topology& topology = directory().topology();
-  const LedgerOptions& options = scheduler_.ledger().options();
-  if (now >= next_share_update_time_) {
-    next_share_update_time_ = now + kShareUpdateInterval;
-    urgent_shares_.resize(topology.link_id_limit());
-    for (const LinkId link : topology.links()) {
-      const double other_rate = directory().customer_rates()[link] + get_archival_rate_(link);
-      const double free_share = options.headroom_fraction - (other_rate / topology.link_rate(link));
-      urgent_shares_[link] = std::clamp(std::floor(free_share / kShareStep) * kShareStep,
-                                        base_share_, options.share_override);
-    }
+  if (now >= next_load_update_time_) {
+    next_load_update_time_ = now + kLoadUpdateInterval;
+    shares_.UpdateLoads([this](LinkId link) {
+      return directory().customer_rates()[link] + get_archival_rate_(link);
+    });
   }
-  for (const LinkId link : topology.links()) {
-    const double share = urgent_plan_counts_[link] > 0 ? urgent_shares_[link] : base_share_;
-    const double fraction = share / options.share_override;
+  for (const LinkId link : directory().topology().links()) {
+    const double fraction = shares_.GetShare(link) / shares_.options().urgent_share;
     if (fraction != scheduler_.ledger().GetBudgetFraction(link)) {
       scheduler_.SetBudgetFraction(link, fraction);
     }

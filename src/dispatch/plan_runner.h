@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <limits>
@@ -15,6 +16,7 @@
 #include "dispatch/plan_execution.h"
 #include "net/async.h"
 #include "planning/plan.h"
+#include "scheduling/repair_shares.h"
 #include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {
@@ -26,16 +28,14 @@ struct PlanPriority {
 };
 
 // Drives a TransferScheduler for plans that arrive one at a time: those of repair, drain and
-// compaction. Each link offers them a base share. While an urgent plan needs a link, it offers what
-// customers and archival leave, between that and the share of the ledger. See
-// journal/urgent-repair.md.
+// compaction, within the shares of RepairShares.
 //
 // Used from one event loop. It lives as long as `channel`.
 class PlanRunner {
  public:
   using GetLinkRate = std::function<double(LinkId)>;
 
-  // `ledger_options` are those of `channel`.
+  // `ledger_options` are those of `channel`, with the urgent share.
   PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options, double base_share,
              GetLinkRate get_archival_rate);
 
@@ -70,18 +70,14 @@ class PlanRunner {
   // Returns them by rank, and then by the backlog of their busiest link, longest first.
   std::vector<WaitingPlan*> SortWaitingPlans();
   void PublishRates();
-  void CountUrgentPlan(const std::vector<LinkId>& links, int count);
   void UpdateBudgets(TimePoint now);
 
   ControlChannel& channel_;
   TransferScheduler scheduler_;
-  double base_share_;
+  RepairShares shares_;
   GetLinkRate get_archival_rate_;
-  // By LinkId.
-  std::vector<int> urgent_plan_counts_;  // Running or waiting.
-  std::vector<double> urgent_shares_;
-  TimePoint next_share_update_time_;
-  absl::flat_hash_map<TransferId, std::vector<LinkId>> urgent_links_;
+  TimePoint next_load_update_time_;
+  absl::flat_hash_set<TransferId> urgent_grants_;
   std::list<WaitingPlan*> waiting_plans_;
   absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
   bool is_scheduler_running_ = false;

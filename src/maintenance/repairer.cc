@@ -54,7 +54,7 @@ void Repairer::EnqueueIfRepairable(const ProtectionGroup& group) {
   const auto step = ChooseStep(group, {});
   if (!step.ok() || !step->has_value()) return;
   services_.damage.table(GetMetaGroup(group.id()))
-      .RequestTurn({.rank = static_cast<int8_t>(GetLossMargin(group, topology())),
+      .RequestTurn({.rank = static_cast<int8_t>(GetLossMargin(group, space_.repair_topology())),
                     .is_stripe = group.stripe.has_value(),
                     .id = GetGroupId(group)});
   services_.damage.has_progressed().NotifyAll();
@@ -183,7 +183,7 @@ Task<absl::Status> Repairer::RepairGroup(DamageTable& table, const Turn& turn,
     if (!step->has_value()) co_return absl::OkStatus();
 
     const char* name = GetStepName((*step)->kind);
-    const int loss_margin = GetLossMargin(group, topology());
+    const int loss_margin = GetLossMargin(group, space_.repair_topology());
     if (loss_margin < 0 && HasUnreadableSlot()) unreadable_ids_.insert(id);
     if (loss_margin < 0 && !unreadable_ids_.contains(id)) {
       co_return absl::UnavailableError("it has become unreadable, and waits for a repair slot");
@@ -213,7 +213,7 @@ PlanningContext Repairer::GetPlanningContext() {
     compaction_placer_ =
         std::make_unique<ReplicaPlacer>(space_.compaction_topology(), services_.options.placement);
     prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
-    plan_counts_.resize(prices_.size());
+    queued_block_counts_.resize(prices_.size());
   }
   if (state_revision_ != directory.state_revision()) {
     state_revision_ = directory.state_revision();
@@ -235,27 +235,30 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
   PlanningContext planning = GetPlanningContext();
   const bool is_compaction = group.stripe && group.stripe->compacting();
   if (!is_compaction) planning.topology = &space_.repair_topology();
-  return {.planning = planning,
-          .placer = is_compaction ? compaction_placer_.get() : placer_.get(),
-          .lost_nodes = services_.damage.outages().ListLeavingNodes(group, topology()),
-          .excluded_nodes = failures.excluded_nodes,
-          .suspect_sets = failures.suspect_sets,
-          .slow_nodes = &slow_nodes_,
-          .intact_ranges = failures.intact_ranges,
-          .is_disk_serving =
-              [&view = services_.cluster.view()](NodeId node, DiskIndex disk) {
-                return std::cmp_less(node, view.statuses_size()) &&
-                       GetDiskState(view.statuses(static_cast<int>(node)).load(), disk) ==
-                           proto::DISK_SERVING;
-              },
-          .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
+  return {
+      .planning = planning,
+      .placer = is_compaction ? compaction_placer_.get() : placer_.get(),
+      .lost_nodes = services_.damage.outages().ListLeavingNodes(group, space_.repair_topology()),
+      .excluded_nodes = failures.excluded_nodes,
+      .suspect_sets = failures.suspect_sets,
+      .slow_nodes = &slow_nodes_,
+      .intact_ranges = failures.intact_ranges,
+      .is_disk_serving =
+          [&view = services_.cluster.view()](NodeId node, DiskIndex disk) {
+            return std::cmp_less(node, view.statuses_size()) &&
+                   GetDiskState(view.statuses(static_cast<int>(node)).load(), disk) ==
+                       proto::DISK_SERVING;
+          },
+      .are_deletes_frozen = services_.cluster.view().cluster().deletes_frozen()};
 }
 
 void Repairer::CountPlan(const Plan& plan, int count) {
+  const uint64_t length = std::ranges::max(plan.outputs, {}, &PlanOutput::length).length;
   for (const Flow& flow : ListFlows(plan)) {
+    const auto block_count = static_cast<int>((flow.bytes + length - 1) / length);
     topology().VisitPath(flow.source, flow.destination, [&](LinkId link) {
-      plan_counts_[link] += count;
-      prices_[link] = idle_prices_[link] * (1 + plan_counts_[link]);
+      queued_block_counts_[link] += count * block_count;
+      prices_[link] = idle_prices_[link] * (1 + queued_block_counts_[link]);
     });
   }
 }
@@ -267,7 +270,7 @@ Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group
     case RepairStep::Kind::kCopy:
     case RepairStep::Kind::kDecode:
     case RepairStep::Kind::kSalvage:
-      co_return co_await RunTransfer(step, GetPriority(group, topology()), failures);
+      co_return co_await RunTransfer(step, GetPriority(group, space_.repair_topology()), failures);
     case RepairStep::Kind::kScan:
     case RepairStep::Kind::kAdopt:
       co_return co_await AdoptCopy(step, failures.intact_ranges);

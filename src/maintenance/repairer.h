@@ -105,8 +105,9 @@ class Repairer {
   std::unique_ptr<ReplicaPlacer> placer_;
   std::unique_ptr<ReplicaPlacer> compaction_placer_;
   LinkPrices idle_prices_;
-  // By LinkId: the plans that use the link, running or waiting, and the prices that follow.
-  std::vector<int> plan_counts_;
+  // By LinkId: the blocks that running and waiting plans put on the link, and the prices that
+  // follow.
+  std::vector<int> queued_block_counts_;
   LinkPrices prices_;
 };
 

@@ -30,7 +30,8 @@ std::vector<NodeId> OutageTable::Update(const proto::ClusterView& view, const To
     const proto::NodeRecord& record = view.nodes(static_cast<int>(node));
     const proto::NodeStatus& status = view.statuses(static_cast<int>(node));
     NodeOutage& outage = nodes_[node];
-    const bool is_down = !topology.node_state(node).alive && record.mode() != proto::NODE_DRAINED;
+    const bool is_down =
+        !CanRunRepairs(topology.node_state(node), status) && record.mode() != proto::NODE_DRAINED;
     const TimePoint last_heartbeat = now - std::chrono::milliseconds(status.silent_ms());
     const Duration duration = std::max(
         TrackCondition(outage.silent_since, is_down && !status.alive(), last_heartbeat, now),

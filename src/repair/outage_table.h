@@ -11,6 +11,12 @@
 
 namespace stripeline {
 
+// `state` is that of the leader's directory. The session of a stalled node outlasts its heartbeats
+// by seconds, which repair does not wait for.
+inline bool CanRunRepairs(const NodeState& state, const proto::NodeStatus& status) {
+  return state.alive && (!state.is_stalled || status.alive());
+}
+
 // Tracks how long each node and disk has been out of service, and decides from that which copies
 // to replace. Not thread-safe.
 class OutageTable {

@@ -61,6 +61,32 @@ TEST_F(OutageTableTest, ASecondOutageShortensTheDelay) {
   EXPECT_THAT(ListLeavingNodesAfter(30s), ElementsAre(0, 1));
 }
 
+TEST_F(OutageTableTest, AStalledNodeIsDownOnceItsHeartbeatsEnd) {
+  topology_.SetNodeState(0, {.is_stalled = true});
+  EXPECT_THAT(ListLeavingNodesAfter(1h), IsEmpty());
+  view_.mutable_statuses(0)->set_alive(false);
+  EXPECT_THAT(ListLeavingNodesAfter(1h), ElementsAre(0));
+}
+
+TEST_F(OutageTableTest, OneDecodeReplacesAllPiecesThatAreDownInALostRack) {
+  topology_ =
+      BuildTopology({{.count = 7, .nodes_per_rack = 2, .node_rate = 1, .uplink_rate = 1}}).value();
+  view_.Clear();
+  group_ = {.stripe = proto::StripeRecord()};
+  for (NodeId node = 0; node < 14; ++node) {
+    proto::BlockCopy& copy = *group_.blocks.emplace_back().add_copies();
+    copy.set_node_id(node);
+    copy.set_state(proto::COPY_LIVE);
+    view_.add_nodes();
+    view_.add_statuses()->set_alive(true);
+  }
+  StopNode(0);
+  EXPECT_THAT(ListLeavingNodesAfter(1h), ElementsAre(0));
+  StopNode(1);
+  StopNode(2);
+  EXPECT_THAT(ListLeavingNodesAfter(1s), ElementsAre(0, 1));
+}
+
 TEST_F(OutageTableTest, OnlyTheCopiesOfAFailedDiskLeave) {
   SetDiskState(0, 0, proto::DISK_FAILED);
   SetDiskState(1, 1, proto::DISK_FAILED);

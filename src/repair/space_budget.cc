@@ -5,6 +5,7 @@
 #include "base/disk_reserve.h"
 #include "base/saturating.h"
 #include "metadata/disk_state.h"
+#include "repair/outage_table.h"
 
 namespace stripeline {
 namespace {
@@ -45,6 +46,7 @@ void SpaceBudget::UpdateStates(const Topology& topology, const proto::ClusterVie
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     NodeState state = topology.node_state(node);
     const auto index = static_cast<int>(node);
+    if (index < view.statuses_size()) state.alive = CanRunRepairs(state, view.statuses(index));
     if (index < view.statuses_size() && view.statuses(index).reported()) {
       const proto::NodeLoad& load = view.statuses(index).load();
       state.free_bytes = load.free_bytes() + load.reserve_bytes();

@@ -26,6 +26,7 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
     network = Network([], hosts, "fifo")
     addresses = [host.address for host in hosts]
     lab, product = str(binary_directory / "stripeline-lab"), str(binary_directory / "stripeline")
+    output_directory = directory
     topology, cluster = directory / "topology.toml", directory / "cluster"
     topology.write_text(
         run_command(
@@ -36,13 +37,16 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
     )
     run_command([product, "init", f"--topology={topology}", f"--dir={cluster}"])
 
-    def start_step(step: str, machines: Iterable[Host]) -> list[subprocess.Popen[bytes]]:
+    def start_step(
+        step: str, machines: Iterable[Host], *options: str
+    ) -> list[subprocess.Popen[bytes]]:
         processes = []
         for host in machines:
             command = [lab, "machine", step, str(scenario_path), f"--host={host.address}"]
             command += [
                 f"--cluster={cluster / 'cluster.json'}",
-                f"--output={directory / host.name}",
+                f"--output={output_directory / host.name}",
+                *options,
             ]
             with network.namespaces[host.name].enter():
                 processes.append(subprocess.Popen(command))
@@ -55,17 +59,23 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
         with network.namespaces[host.name].enter():
             arguments = [f"--dir={cluster}", f"--host={host.address}", "--timeout=0s"]
             run_command([product, "cluster", "up", *arguments])
+
+    def record_step(step: str, host: Host, *options: str) -> None:
+        recorders = start_step("record", hosts)
+        while not all((output_directory / item.name / "machine.json").exists() for item in hosts):
+            assert all(recorder.poll() is None for recorder in recorders)
+            time.sleep(0.1)
+        time.sleep(READ_PERIOD_S)
+        wait_for_success(start_step(step, [host], *options))
+        for recorder in recorders:
+            recorder.terminate()
+        wait_for_success(recorders)
+
     wait_for_success(start_step("load", hosts))
-    recorders = start_step("record", hosts)
-    while not all((directory / host.name / "machine.json").exists() for host in hosts):
-        assert all(recorder.poll() is None for recorder in recorders)
-        time.sleep(0.1)
-    time.sleep(READ_PERIOD_S)
-    wait_for_success(start_step("archive", hosts[:1]))
-    for recorder in recorders:
-        recorder.terminate()
-    wait_for_success(recorders)
+    record_step("archive", hosts[0])
     wait_for_success(start_step("inspect", hosts))
+    output_directory = directory / "rebuild"
+    record_step("lose", hosts[2], "--target=r1n0")
 
 
 if __name__ == "__main__":

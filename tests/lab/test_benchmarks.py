@@ -47,8 +47,9 @@ RUNS = {
         "recovery_s"
     ),
     "planner_benchmark scenario.toml": "crossings=[1-9]",
-    "rack_loss.py second-failure c --nodes 280 --slow-racks 0 --stripes 3000": (
-        '"stripes_without_margin": [1-9]'
+    "rack_loss.py second-failure c --nodes 280 --slow-racks 0 --stripes 30000": (
+        r'"false_full_count": 0, [^}]*"degraded_stripes": (30000|2\d{4})'
+        r'.*"stripes_without_margin": [1-9]'
     ),
     "repair_speed.py --blocks 300 --block-kib 4": "drain of pieces",
     "store_benchmark --directory . --seconds 0.02": "cached read",

@@ -28,6 +28,20 @@ def test_archival_keeps_every_promise(tmp_path: Path) -> None:
     assert image_path.read_bytes().startswith(b"\x89PNG")
 
 
+def test_rebuild_of_a_lost_rack_is_measured_and_keeps_a_configured_share(tmp_path: Path) -> None:
+    scenario = SCENARIO.replace('"80MiB"', '"30MiB"')
+    status, report = run_scenario(
+        tmp_path, scenario, "--lose=r2", "--config=archive.repair_share=0.3"
+    )
+    assert status == 0 and report["promise_violations"] == []
+    rebuild = report["rebuild"]
+    assert rebuild["piece_bytes"] > rebuild["replica_bytes"] > 0
+    assert 1 < report["repair_crossings_per_byte"] < 10
+    assert report["rebuild_s"] > 0 and 0 < rebuild["mean_cap_use"] <= 1
+    crossing_bytes = 3.4 * rebuild["piece_bytes"] + rebuild["replica_bytes"]
+    assert report["rebuild_bound_s"] == pytest.approx(crossing_bytes / (6 * 0.3 * 2.5e6), abs=0.01)
+
+
 def test_archival_without_the_pacer_is_reported(tmp_path: Path) -> None:
     status, report = run_scenario(tmp_path, SCENARIO, "--no-pacing")
     assert status != 0

@@ -71,6 +71,12 @@ def test_report_passes_a_correct_run_and_catches_changed_files(tmp_path: Path) -
     phases = report["time_breakdown"]["phases"]
     assert phases["last_spare_deleted"]["last_s"] == pytest.approx(report["elapsed_s"], abs=0.01)
 
+    machines = sorted(tmp_path.glob("rebuild/machine*"))
+    arguments = ("machine", "rebuild-report", "scenario.toml", *machines, "--report=rebuild.json")
+    assert run_lab(*arguments, directory=tmp_path).returncode == 0
+    rebuild = json.loads((tmp_path / "rebuild.json").read_text())
+    assert rebuild["rebuild"]["piece_bytes"] > 0 and 1 < rebuild["repair_crossings_per_byte"] < 10
+
     stripes = read_records(tmp_path / "machine0/stripes.jsonl.gz", parse_stripe)
     parity = stripes[0].pieces[-1]
     for path in tmp_path.glob("machine*/inventory.jsonl.gz"):
