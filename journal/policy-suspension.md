@@ -29,8 +29,9 @@ That needs three rolled-back voters, which already needed an operator for `fsck`
 - **Open writes** are checked again at their commit, and refused during the suspension.
 - **A gateway probed its health with `ListAccessKeys`,** so it did not start during a suspension, and could not name the cause. It now uses another query.
 - **An empty replacement cluster** has no recovery, and would accept the initial key. It still serves no S3 until it has a bucket or half of the configured nodes, and nodes with data refuse it.
-- **An undetected rollback** revives a key until the first process with a later mark reaches the writer. So it did in 0.2.1. One case is weaker now: if every node also loses the
-  mark, which is not synced, nothing brings the revocation back. The runbook therefore has the operator confirm after any return to snapshots. Suspending after every cold start
-  of the voters would close this for disk snapshots, but would make each power loss need an operator.
-  `test_every_node_loses_its_unsynced_mark` reproduces it. A sync alone does not close it: a mark does not say that it covers a revocation, so a node would sync after every heartbeat, and `key revoke`
-  would still return first. Waiting needs two new fields: the index of the latest policy change in the heartbeat's answer, and the synced index in the node's load. That was not built.
+- **An undetected rollback** revives a key until the first process with a later mark reaches the writer. So it did in 0.2.1. The first version was weaker in one case: if every node also lost its
+  mark, which is not synced, nothing brought the revocation back. Three fixes were compared, and the last was built:
+  - Suspend after every cold start of the voters. Each power loss would then need an operator.
+  - Sync every mark. That costs each node a disk access a second, and `key revoke` would still return first.
+  - **`key revoke` asks up to 32 nodes to fetch and sync a mark.** It adds no state and no field, and costs nothing otherwise. `test_every_node_loses_power` cuts the power of the nodes' file system.
+    `archive set-share` does not wait for nodes, since it is used when links are in trouble.

@@ -12,6 +12,7 @@
 #include "cli/cluster_files.h"
 #include "cli/command.h"
 #include "client/access_keys.h"
+#include "client/history_witnesses.h"
 #include "gateway/s3/target.h"
 
 namespace stripeline {
@@ -98,6 +99,13 @@ Task<absl::Status> RevokeKey(ClientContext& context, const KeyFlags& flags) {
   entry->second.set_revoked(true);
   entry->second.clear_secret_key();
   CO_RETURN_IF_ERROR(co_await PutKey(meta, entry->second));
+  ClusterViewWatcher cluster(context.executor, meta);
+  RpcClient client(context.executor, context.tls);
+  if (!(co_await cluster.Refresh()).ok() || co_await SyncHistoryMarks(client, cluster) == 0) {
+    absl::FPrintF(stderr,
+                  "Warning: the key is revoked, but no node has recorded that. A rollback of the "
+                  "metadata could go undetected; repeat this command when nodes are up.\n");
+  }
   PrintKeys(context, {*entry});
   co_return absl::OkStatus();
 }

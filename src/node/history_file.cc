@@ -29,9 +29,11 @@ std::string EncodeMark(const std::string& bytes) {
   return contents;
 }
 
-absl::Status WriteInPlace(const std::filesystem::path& path, const std::string& contents) {
+absl::Status WriteInPlace(const std::filesystem::path& path, const std::string& contents,
+                          bool is_synced) {
   if (absl::StatusOr<File> file = File::Open(path, O_WRONLY); file.ok()) {
-    return file->WriteAt(0, contents);
+    RETURN_IF_ERROR(file->WriteAt(0, contents));
+    return is_synced ? file->Sync() : absl::OkStatus();
   }
   return WriteFileAtomically(path, contents, FileAccess::kOwnerOnly);
 }
@@ -51,25 +53,31 @@ proto::HistoryMark LoadHistoryMark(const std::filesystem::path& directory) {
   return {};
 }
 
-Task<void> SaveHistoryMarkRepeatedly(const MetaClient& meta, const DiskSet& disk_set) {
-  std::string written;
-  absl::Status last_status;
-  for (size_t write_count = 0;; co_await Sleep(kSaveInterval)) {
-    const std::string contents = EncodeMark(meta.known_mark().SerializeAsString());
-    if (contents == written) continue;
-    std::vector<IndexedDisk> disks = disk_set.ListDisks();
-    std::erase_if(disks, [](const IndexedDisk& disk) { return !IsWorking(*disk.disk); });
-    if (disks.empty()) continue;
-    const absl::Status status =
-        co_await RunOnStore(disks[write_count++ % disks.size()].disk, IoClass::kControl,
-                            [contents](const PieceStore& store) {
-                              return WriteInPlace(store.directory() / kFileName, contents);
-                            });
-    if (status.ok()) written = contents;
+Task<void> HistoryWriter::RunForever() {
+  for (absl::Status last_status;; co_await Sleep(kSaveInterval)) {
+    const absl::Status status = co_await WriteMark(/*is_synced=*/false);
     if (std::exchange(last_status, status).ok() && !status.ok()) {
       spdlog::warn("cannot store the history mark: {}", status.ToString());
     }
   }
+}
+
+Task<absl::Status> HistoryWriter::WriteMark(bool is_synced) {
+  const Semaphore::Permit lock = co_await write_lock_.Acquire();
+  const std::string contents = EncodeMark(meta_.known_mark().SerializeAsString());
+  if (contents == written_contents_ && !is_synced) co_return absl::OkStatus();
+  std::vector<IndexedDisk> disks = disks_.ListDisks();
+  std::erase_if(disks, [](const IndexedDisk& disk) { return !IsWorking(*disk.disk); });
+  if (disks.empty()) {
+    co_return is_synced ? absl::UnavailableError("no disk is working") : absl::OkStatus();
+  }
+  const auto write = [contents, is_synced](const PieceStore& store) {
+    return WriteInPlace(store.directory() / kFileName, contents, is_synced);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await RunOnStore(disks[write_count_++ % disks.size()].disk, IoClass::kControl, write));
+  written_contents_ = contents;
+  co_return absl::OkStatus();
 }
 
 }  // namespace stripeline

@@ -10,7 +10,6 @@
 #include "client/node_declaration.h"
 #include "leases/lease_timing.h"
 #include "net/rpc_status.h"
-#include "node/history_file.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -83,7 +82,7 @@ Task<absl::Status> NodeAgent::Run() {
   Spawn(role_.executor, disks_.RunForever());
   Spawn(role_.executor, reconciler_.RunForever());
   Spawn(role_.executor, RenewLeaseRepeatedly());
-  Spawn(role_.executor, SaveHistoryMarkRepeatedly(meta_, context_.disks));
+  Spawn(role_.executor, history_.RunForever());
   while (true) {
     const TimePoint started_at = Clock::now();
     const absl::Status status = co_await SendHeartbeat();
@@ -93,6 +92,11 @@ Task<absl::Status> NodeAgent::Run() {
     co_await SleepUntil(started_at + kMinHeartbeatInterval);
     co_await is_heartbeat_due_.WaitUntil(started_at + kHeartbeatInterval);
   }
+}
+
+Task<absl::Status> NodeAgent::SyncHistoryMark() {
+  CO_RETURN_IF_ERROR(co_await SendHeartbeat());
+  co_return co_await history_.SyncMark();
 }
 
 absl::Status NodeAgent::CheckHealth() const {

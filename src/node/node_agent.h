@@ -9,6 +9,7 @@
 #include "net/role.h"
 #include "net/rpc.h"
 #include "node/disk_manager.h"
+#include "node/history_file.h"
 #include "node/node_context.h"
 #include "node/reconciler.h"
 #include "node/task_service.h"
@@ -30,6 +31,9 @@ class NodeAgent {
 
   // Returns OK once the current incarnation is reconciled and its disks are open.
   absl::Status CheckHealth() const;
+
+  // Fetches the current history mark, and returns OK once it is durable.
+  Task<absl::Status> SyncHistoryMark();
 
   MetaGroups& groups() { return groups_; }
   const DiskManager& disks() const { return disks_; }
@@ -56,6 +60,7 @@ class NodeAgent {
   RpcClient archiver_client_;
   DiskManager disks_;
   Reconciler reconciler_;
+  HistoryWriter history_{meta_, context_.disks};
 
   TimePoint last_heartbeat_at_;  // When the latest answered one was sent.
   double disk_share_ = 0;        // Of the latest lease.

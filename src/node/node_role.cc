@@ -12,6 +12,7 @@
 #include "node/node_agent.h"
 #include "node/node_context.h"
 #include "node/node_server.h"
+#include "proto/node_history.pb.h"
 
 namespace stripeline {
 namespace {
@@ -43,6 +44,12 @@ struct Node {
         agent(role, context, server.tasks()) {
     server.customer_server().Register<proto::AdoptFilesRequest>(
         std::bind_front(ServeAdoptFiles, std::ref(context), std::ref(agent.groups())));
+    server.customer_server().Register<proto::SyncHistoryMarkRequest>(
+        [this](proto::SyncHistoryMarkRequest /*request*/)
+            -> Task<absl::StatusOr<proto::SyncHistoryMarkResponse>> {
+          CO_RETURN_IF_ERROR(co_await agent.SyncHistoryMark());
+          co_return proto::SyncHistoryMarkResponse();
+        });
   }
 
   EventLoop task_loop;

@@ -14,6 +14,7 @@ from support.backups import create_backup, wait_until_unfrozen
 from support.cluster import STRIPELINE, Cluster, wait_until
 from support.metalog_cluster import VOTERS, MetalogCluster
 from support.polling import poll_until
+from support.power_loss import cut_power, mount_image, requires_loop_devices
 from support.raw_s3 import NO_RESPONSE, RawS3Client
 from support.restore import confirm_policy, force_recovery
 
@@ -186,25 +187,57 @@ def test_late_node_does_not_suspend_confirmed_keys(start_cluster: Callable[..., 
     assert wait_until(lambda: get_status_code(RawS3Client(cluster)), "an answer") == 200
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError, reason="no process detects the rollback")
-def test_every_node_loses_its_unsynced_mark(start_cluster: Callable[..., Cluster]) -> None:
-    """Emulates a power loss of all machines by returning each `history` to its earlier contents."""
-    cluster = start_cluster(rack_count=3, nodes_per_rack=1)
-    paths = [cluster.directory / f"r{rack}n0/history" for rack in range(3)]
-    wait_until(lambda: all(path.exists() for path in paths), "a mark on each node")
+def save_voter_disks(cluster: Cluster) -> Callable[[], None]:
+    """Stops the voters, and returns a function that returns their disks to this state."""
     disks = MetalogCluster(cluster)
     cluster.stop(*VOTERS)
-    marks = {path: path.read_bytes() for path in paths}
     for name in VOTERS:
         disks.save_disk(name)
+
+    def restore_disks() -> None:
+        for name in VOTERS:
+            disks.restore_disk(name)
+
+    return restore_disks
+
+
+@requires_loop_devices
+def test_every_node_loses_power(create_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    """Only the marks that `key revoke` has synced reveal the rollback."""
+    image, disk = tmp_path / "disk.img", tmp_path / "disk"
+    disk.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", image, "1G"], check=True)
+    node_disks = {node: [disk / node] for node in RETIRED_NODES}
+    with mount_image(image, disk), contextlib.ExitStack() as cleanup:
+        for node in node_disks:
+            (disk / node).mkdir()
+        cluster = create_cluster(rack_count=3, nodes_per_rack=1, node_disks=node_disks)
+        cleanup.callback(cluster.stop)
+        RawS3Client(cluster).send_checked("PUT", f"/{BUCKET}")
+        wait_until(lambda: len(list(disk.glob("*/history"))) == 3, "a mark on each node")
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        restore_voter_disks = save_voter_disks(cluster)
+        cluster.start()
+        revoke_initial_key(cluster)
+        cut_power(disk)
+    restore_voter_disks()
+    with mount_image(image, disk), contextlib.ExitStack() as cleanup:
+        cleanup.callback(cluster.stop)
+        cluster.start(*VOTERS, *node_disks)
+        cluster.start()
+        verify_key_is_refused(cluster)
+    image.unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="no node has shown its mark yet")
+def test_gateway_starts_before_every_node(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster()
+    restore_voter_disks = save_voter_disks(cluster)
     cluster.start()
     revoke_initial_key(cluster)
     cluster.stop()
-    for name in VOTERS:
-        disks.restore_disk(name)
-    for path, contents in marks.items():
-        path.write_bytes(contents)
-    cluster.start()
+    restore_voter_disks()
+    cluster.start(*VOTERS, "gateway0", wait=False)
     client = RawS3Client(cluster)
     if wait_until(lambda: get_status_code(client), "an answer") not in (403, 503):
         raise PermissionError("the gateway has accepted the revoked key")
