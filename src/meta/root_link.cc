@@ -18,13 +18,14 @@ constexpr Duration kMinRootInterval = 2ms;
 constexpr Duration kRootTimeout = 2s;
 constexpr Duration kMaxHealthAge = 2s;
 
-absl::Status ApplyToStore(KeyValueTransaction& store, const proto::SyncGroupRequest& request,
-                          const proto::SyncGroupResponse& response) {
+absl::StatusOr<bool> ApplyToStore(KeyValueTransaction& store,
+                                  const proto::SyncGroupRequest& request,
+                                  const proto::SyncGroupResponse& response) {
   const metadata::Environment environment{.now_unix_ms = GetUnixMilliseconds()};
   metadata::Transaction state(store, environment, RawId::Generate().ToBytes());
-  RETURN_IF_ERROR(metadata::ApplySyncResponse(state, request, response));
+  ASSIGN_OR_RETURN(const bool is_complete, metadata::ApplySyncResponse(state, request, response));
   state.Finish();
-  return absl::OkStatus();
+  return is_complete;
 }
 
 }  // namespace
@@ -97,7 +98,9 @@ Task<absl::StatusOr<bool>> RootLink::SyncOnce() {
   }
   const uint64_t liveness_version = response.liveness_version();
   response.clear_liveness();
-  CO_RETURN_IF_ERROR(co_await Apply(snapshot, std::move(request), std::move(response)));
+  CO_ASSIGN_OR_RETURN(const bool is_complete,
+                      co_await Apply(snapshot, std::move(request), std::move(response)));
+  if (!is_complete) co_return true;
   // Only now, so that a node that has restarted never counts as both alive and reconciled.
   if (liveness) liveness_ = *std::move(liveness);
   liveness_version_ = liveness_version;
@@ -105,20 +108,31 @@ Task<absl::StatusOr<bool>> RootLink::SyncOnce() {
       !metadata::CheckRootCopyIsUsable(metadata::Reader(*store_.GetLocalSnapshot())).ok();
 }
 
-Task<absl::Status> RootLink::Apply(const ReadSnapshot& snapshot, proto::SyncGroupRequest request,
-                                   proto::SyncGroupResponse response) {
+Task<absl::StatusOr<bool>> RootLink::Apply(const ReadSnapshot& snapshot,
+                                           proto::SyncGroupRequest request,
+                                           proto::SyncGroupResponse response) {
   if (response.entries().empty()) {
     BufferedTransaction trial(*snapshot);
-    CO_RETURN_IF_ERROR(ApplyToStore(trial, request, response));
-    if (trial.writes().empty()) co_return absl::OkStatus();
+    CO_ASSIGN_OR_RETURN(const bool is_complete, ApplyToStore(trial, request, response));
+    if (trial.writes().empty()) co_return is_complete;
   }
-  const auto exchange =
-      std::make_shared<const std::pair<proto::SyncGroupRequest, proto::SyncGroupResponse>>(
-          std::move(request), std::move(response));
-  const auto apply = [exchange](KeyValueTransaction& store) {
-    return ApplyToStore(store, exchange->first, exchange->second);
+  // The store may keep the functions after Execute has returned an unknown outcome.
+  struct Exchange {
+    proto::SyncGroupRequest request;
+    proto::SyncGroupResponse response;
+    bool is_complete = false;
   };
-  co_return co_await store_.Execute(apply, {.dry_run = apply});
+  const auto exchange = std::make_shared<Exchange>(std::move(request), std::move(response));
+  const auto apply = [exchange](KeyValueTransaction& store) {
+    ASSIGN_OR_RETURN(exchange->is_complete,
+                     ApplyToStore(store, exchange->request, exchange->response));
+    return absl::OkStatus();
+  };
+  const auto dry_run = [exchange](KeyValueTransaction& store) {
+    return ApplyToStore(store, exchange->request, exchange->response).status();
+  };
+  CO_RETURN_IF_ERROR(co_await store_.Execute(apply, {.dry_run = dry_run}));
+  co_return exchange->is_complete;
 }
 
 const proto::NodeStatus* RootLink::FindException(NodeId node_id) const {

@@ -39,8 +39,9 @@ class RootLink {
   Task<absl::Status> SyncAndRecord();
   // Returns whether another round must follow.
   Task<absl::StatusOr<bool>> SyncOnce();
-  Task<absl::Status> Apply(const ReadSnapshot& snapshot, proto::SyncGroupRequest request,
-                           proto::SyncGroupResponse response);
+  // As metadata::ApplySyncResponse.
+  Task<absl::StatusOr<bool>> Apply(const ReadSnapshot& snapshot, proto::SyncGroupRequest request,
+                                   proto::SyncGroupResponse response);
   std::optional<uint64_t> FindLocalTerm() const;
   const proto::NodeStatus* FindException(NodeId node_id) const;
   bool IsNodeAlive(NodeId node_id) const;

@@ -188,6 +188,13 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
     auto& result = *response.add_results();
     // An empty result makes the gateway repeat the write in a later group.
     if (state.IsOverObjectBudget() || state.written_bytes() > max_written_bytes) continue;
+    // It must not hold up the other writes.
+    if (state.is_root_unreachable() && !state.Contains(MakeKey(Table::kBucket, write.bucket()))) {
+      result.set_error_code(static_cast<int>(absl::StatusCode::kUnavailable));
+      result.set_error_message(
+          "the bucket is unknown, and the root metadata group does not answer");
+      continue;
+    }
     result = RunWrite(state, write, ranges, released);
     if (result.error_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
       return absl::UnavailableError(result.error_message());

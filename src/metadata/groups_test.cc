@@ -49,7 +49,7 @@ class GroupsTest : public MetadataTest {
     *request.mutable_checked_mark() = checked_mark_;
     ASSIGN_OR_RETURN(proto::SyncGroupResponse response, TryRoot(request));
     Transaction transaction(store_, environment_, MakeId());
-    RETURN_IF_ERROR(ApplySyncResponse(transaction, request, response));
+    RETURN_IF_ERROR(ApplySyncResponse(transaction, request, response).status());
     transaction.Finish();
     return response;
   }
@@ -199,6 +199,42 @@ TEST_F(GroupsTest, CatchesUpBeforeItReportsAnAbsentBucket) {
   EXPECT_EQ(RunInGroup(lookup, proto::ROOT_COPY_CURRENT), absl::OkStatus());
 }
 
+TEST_F(GroupsTest, AnAbsentBucketDoesNotFailItsBatchWhileTheRootIsDown) {
+  proto::LookupObjectsRequest lookups;
+  proto::CommitAppendsRequest commits;
+  for (const std::string bucket : {kBucket, "absent"}) {
+    proto::LookupObjectRequest& lookup = *lookups.add_lookups();
+    lookup.set_bucket(bucket);
+    lookup.set_key(FindKey(bucket, kGroup));
+    proto::CommitWriteRequest& write = *commits.add_writes();
+    write.set_bucket(bucket);
+    write.set_key(lookup.key());
+  }
+  EXPECT_EQ(RunInGroup(lookups, proto::ROOT_COPY_UNREACHABLE), absl::OkStatus());
+  EXPECT_EQ(Call(lookups).results_size(), 1);
+  EXPECT_EQ(RunInGroup(commits, proto::ROOT_COPY_UNREACHABLE), absl::OkStatus());
+  EXPECT_EQ(GetSpace().object_count(), 1);
+}
+
+TEST_F(GroupsTest, ARecreatedBucketHasNoneOfTheEarlierUploads) {
+  for (int index = 0; index < 2500; ++index)
+    store_.Put(MakeUploadKey(kBucket, "key", MakeId()), "");
+  proto::CloseBucketRequest closing;
+  closing.set_bucket(kBucket);
+  proto::DeleteBucketRequest deletion;
+  deletion.set_bucket(kBucket);
+  deletion.set_closing_id(TryRoot(closing)->conflict().closing_id());
+  Sync();
+  CallRoot(deletion);
+  AdvanceTime(1s);
+  CreateBucket(kBucket);
+  ASSERT_TRUE(SyncOnce().ok());
+  EXPECT_FALSE(state().HasBucket(kBucket));
+  Sync();
+  EXPECT_TRUE(state().HasBucket(kBucket));
+  EXPECT_THAT(state().List<proto::UploadRecord>(MakeKey(Table::kUpload)), IsEmpty());
+}
+
 TEST_F(GroupsTest, ARevocationLagsUntilTheGroupHasAppliedIt) {
   proto::PutAccessKeyRequest request;
   request.mutable_key()->set_access_key("key");
@@ -306,7 +342,7 @@ TEST_F(GroupsTest, AnUnfreezeDoesNotEndARecoveryThatTheRootHasNotSeen) {
   const proto::SyncGroupResponse response = *TryRoot(request);
   BeginRecovery(store_, MakeId());
   Transaction transaction(store_, environment_, MakeId());
-  ASSERT_TRUE(ApplySyncResponse(transaction, request, response).ok());
+  EXPECT_FALSE(*ApplySyncResponse(transaction, request, response));
   EXPECT_TRUE(state().AreDeletesFrozen());
 }
 

@@ -237,8 +237,12 @@ absl::StatusOr<proto::LookupObjectsResponse> LookupObjects(
   proto::LookupObjectsResponse response;
   size_t response_bytes = 0;
   for (const proto::LookupObjectRequest& lookup : request.lookups()) {
-    absl::StatusOr<proto::LookupObjectResponse> result = LookupObject(state, lookup);
-    if (!result.ok()) break;
+    const Reader lookup_state = state;
+    absl::StatusOr<proto::LookupObjectResponse> result = LookupObject(lookup_state, lookup);
+    // One that must wait for the root is repeated alone.
+    if (!result.ok() ||
+        (lookup_state.root_need() != RootNeed::kNone && state.Contains(kMembershipKey)))
+      break;
     response_bytes += result->ByteSizeLong();
     *response.add_results() = *std::move(result);
     if (response_bytes >= kMaxResponseBytes) break;

@@ -122,12 +122,22 @@ void ApplyBucketChange(Transaction& state, const std::string& key,
     state.Put(key, *own);
     return state.Put(MakeOfferKey(key), *own);
   }
-  if (was_closed && (!value || ParseRecord<proto::BucketRecord>(*value).created_at_unix_ms() !=
-                                   own->created_at_unix_ms())) {
+  const std::string deletion_key = MakeKey(Table::kDeletedBucket, bucket);
+  const bool is_deleted =
+      was_closed && (!value || ParseRecord<proto::BucketRecord>(*value).created_at_unix_ms() !=
+                                   own->created_at_unix_ms());
+  state.Delete(key);
+  if (is_deleted || state.Contains(deletion_key)) {
+    state.Delete(deletion_key);
     CloseUploadsOfBucket(state, bucket);
   }
-  if (value) return state.PutBytes(key, *value);
-  state.Delete(key);
+  // A new bucket must not have the uploads of a deleted one. See AwaitsUploadRemoval.
+  if (value && !state.Contains(deletion_key)) state.PutBytes(key, *value);
+}
+
+bool AwaitsUploadRemoval(const Reader& state, const proto::RootEntry& entry) {
+  return entry.has_value() && entry.key().starts_with(MakeKey(Table::kBucket)) &&
+         !state.Contains(entry.key());
 }
 
 void ApplyEntry(Transaction& state, const std::string& key,
@@ -247,12 +257,12 @@ proto::SyncGroupRequest MakeSyncRequest(const Reader& state, GroupId group) {
   return request;
 }
 
-absl::Status ApplySyncResponse(Transaction& state, const proto::SyncGroupRequest& request,
-                               const proto::SyncGroupResponse& response) {
+absl::StatusOr<bool> ApplySyncResponse(Transaction& state, const proto::SyncGroupRequest& request,
+                                       const proto::SyncGroupResponse& response) {
   const auto previous = state.GetOrDefault<proto::GroupMembership>(kMembershipKey);
   if (previous.SerializeAsString() != request.membership().SerializeAsString() ||
       GetOwnFreezeId(state, previous) != request.freeze_id()) {
-    return absl::OkStatus();
+    return false;
   }
   if (!response.owned_slots().empty()) {
     const std::optional<std::string> owned_slots = state.store().Get(kOwnedSlotsKey);
@@ -265,12 +275,14 @@ absl::Status ApplySyncResponse(Transaction& state, const proto::SyncGroupRequest
   FollowRecovery(state, previous, response);
   ClearOutbox(state, request);
   ApplyEntries(state, response);
-  proto::GroupMembership membership = response.membership();
+  const bool is_complete = std::ranges::none_of(
+      response.entries(), [&](const auto& entry) { return AwaitsUploadRemoval(state, entry); });
+  proto::GroupMembership membership = is_complete ? response.membership() : previous;
   membership.set_root_freeze_id(response.cluster().delete_freeze_id());
   if (membership.SerializeAsString() != previous.SerializeAsString()) {
     state.Put(kMembershipKey, membership);
   }
-  return absl::OkStatus();
+  return is_complete;
 }
 
 void NoteNodeChange(Transaction& state, const proto::NodeRecord& node) {

@@ -23,9 +23,10 @@ absl::Status CheckRootCopyIsUsable(const Reader& state);
 // Fills all fields that come from the store.
 proto::SyncGroupRequest MakeSyncRequest(const Reader& state, GroupId group);
 
-// Has no effect if the copy has changed since `request`. Writes nothing if the root has not.
-absl::Status ApplySyncResponse(Transaction& state, const proto::SyncGroupRequest& request,
-                               const proto::SyncGroupResponse& response);
+// Returns false if the sync must be repeated: the copy has changed since `request`, or one
+// transaction cannot do all. Writes nothing if the root has not changed.
+absl::StatusOr<bool> ApplySyncResponse(Transaction& state, const proto::SyncGroupRequest& request,
+                                       const proto::SyncGroupResponse& response);
 
 // Call it before a transaction stores `node`. Outside the root, it passes a resumed drain and a
 // request to reconcile on to the root.

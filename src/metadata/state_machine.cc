@@ -142,6 +142,7 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
   STRIPELINE_CHECK(method != nullptr && method->transaction != nullptr);
   Transaction state(store, environment, request.request_id());
   state.set_partitioned(request.is_partitioned());
+  state.set_root_unreachable(request.root_copy() == proto::ROOT_COPY_UNREACHABLE);
   absl::StatusOr<std::string> result = RunMethod(state, *method, request);
   RETURN_IF_ERROR(CheckRootNeed(state, request));
   if (!result.ok()) return AddContext(result.status(), request.method());

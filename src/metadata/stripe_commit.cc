@@ -125,6 +125,8 @@ absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit) 
 void CountInJob(Transaction& state, const proto::StripeRecord& stripe, const Blocks& pieces) {
   if (stripe.job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(stripe.job_id());
+  // If this group lacks the job, its purges would later subtract spares that were never added.
+  if (state.root_need() != RootNeed::kNone) state.RequireCurrentRoot();
   const uint64_t parity_bytes = kParityPieceCount * stripe.parity_length();
   job.set_stripe_count(job.stripe_count() + 1);
   job.set_archived_bytes(job.archived_bytes() + stripe.data_bytes());

@@ -59,6 +59,9 @@ class Transaction : public Reader {
   // Whether the cluster has several metadata groups.
   bool is_partitioned() const { return is_partitioned_; }
   void set_partitioned(bool is_partitioned) { is_partitioned_ = is_partitioned; }
+  // Whether RequireCurrentRoot would fail the transaction.
+  bool is_root_unreachable() const { return is_root_unreachable_; }
+  void set_root_unreachable(bool is_unreachable) { is_root_unreachable_ = is_unreachable; }
 
   void Put(std::string_view key, const google::protobuf::Message& record) {
     PutBytes(std::string(key), record.SerializeAsString());
@@ -123,6 +126,7 @@ class Transaction : public Reader {
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   std::vector<std::string> shared_keys_;                           // That it has written.
   bool is_partitioned_ = false;
+  bool is_root_unreachable_ = false;
   bool is_node_cache_valid_ = false;
   std::vector<proto::CopyRecord> new_tombstones_;
 };
