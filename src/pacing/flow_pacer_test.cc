@@ -305,6 +305,35 @@ TEST(FlowPacerTest, ResumesAHeldFlowWithoutItsEarlierBalance) {
   EXPECT_GT(pacer.Decide(sample, 8192, start + 9s).write_bytes, 0);
 }
 
+TEST(FlowPacerTest, PollsASlowReceiverRarelyAndNeverLetsItRunOutOfBytes) {
+  constexpr double kRate = 100e6;
+  constexpr double kBufferBytes = 1e6;
+  for (const double consumed_bytes_per_s : {2e6, 10e6, 60e6}) {
+    TimePoint now;
+    FlowPacer pacer(GetFlowCost(uint64_t{1} << 30, kMaxFrameSegments), now);
+    pacer.SetRate(kRate, now);
+    TransportSample sample = {.segment_bytes = kSegmentBytes, .header_bytes = kHeaderBytes};
+    double buffered_bytes = kBufferBytes / 2;
+    int pause_count = 0;
+    while (now < TimePoint(kRunTime)) {
+      sample.peer_window_bytes = static_cast<uint64_t>(kBufferBytes - buffered_bytes);
+      const FlowPacer::Decision decision = pacer.Decide(sample, uint64_t{1} << 20, now);
+      if (decision.write_bytes > 0) {
+        pacer.RecordWrite(sample, decision.write_bytes);
+        buffered_bytes += static_cast<double>(decision.write_bytes);
+        continue;
+      }
+      buffered_bytes -= consumed_bytes_per_s * ToSeconds(decision.retry_at - now);
+      ASSERT_GT(buffered_bytes, 0) << "consumed_bytes_per_s=" << consumed_bytes_per_s;
+      now = decision.retry_at;
+      ++pause_count;
+    }
+    const double frame_count =
+        consumed_bytes_per_s * ToSeconds(kRunTime) / static_cast<double>(pacer.GetFrameBytes());
+    EXPECT_LT(pause_count, (2 * frame_count) + (kRunTime / 30ms));
+  }
+}
+
 TEST(FlowPacerTest, SendsNothingWithoutARateOrIntoAClosedWindow) {
   PathModel held(0, 50us);
   EXPECT_EQ(held.pacer().GetConnectTime(TimePoint()), TimePoint::max());
