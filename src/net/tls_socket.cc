@@ -215,6 +215,20 @@ void TlsSocket::ResetWakeup() {
   setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &min_bytes, sizeof(min_bytes));
 }
 
+void TlsSocket::MoveToExecutor(const Executor& executor) {
+  if (socket_.get_executor() == executor) return;
+  boost::system::error_code error;
+  const auto protocol = socket_.local_endpoint(error).protocol();
+  const int descriptor = socket_.release(error);
+  socket_ = Socket(executor);
+  if (error) return;
+  if (socket_.assign(protocol, descriptor, error)) {
+    close(descriptor);
+    return;
+  }
+  socket_.non_blocking(true);
+}
+
 Task<void> TlsSocket::WaitForInput() {
   // The sender keeps as little as one segment in flight, so a delayed ACK would stall it. A failure
   // of either call shows in the next read.

@@ -64,6 +64,9 @@ class TlsSocket {
   // Acknowledges what has arrived and waits for more, or for the socket to be closed.
   Task<void> WaitForInput();
 
+  // Hands the connection to another event loop. Nothing may be waiting for it. A failure closes it.
+  void MoveToExecutor(const Executor& executor);
+
   ByteQueue& ciphertext() { return ciphertext_; }
   Socket& socket() { return socket_; }
 

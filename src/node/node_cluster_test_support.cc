@@ -4,6 +4,8 @@
 #include <netinet/ip.h>
 #include <sys/socket.h>
 
+#include <boost/asio/post.hpp>
+
 #include "client/node_client.h"
 #include "node/task_failure.h"
 #include "planning/plan_flows.h"
@@ -22,16 +24,30 @@ std::string ChooseLoopbackHost() {
 }
 
 NodeCluster::NodeCluster(size_t node_count, const NodeOptions& options,
-                         std::optional<uint64_t> capacity_bytes)
-    : host_(ChooseLoopbackHost()), client_(loop_.executor(), tls_) {
+                         std::optional<uint64_t> capacity_bytes, size_t extra_task_loop_count)
+    : host_(ChooseLoopbackHost()),
+      extra_loops_(extra_task_loop_count),
+      stop_events_(extra_task_loop_count),
+      client_(loop_.executor(), tls_) {
+  NodeExecutors executors{.customer = loop_.executor(), .task = loop_.executor()};
+  for (size_t index = 0; index < extra_loops_.size(); ++index) {
+    executors.extra_tasks.push_back(extra_loops_[index].executor());
+    threads_.emplace_back([this, index] { extra_loops_[index].Run(stop_events_[index].Wait()); });
+  }
   for (NodeId node = 0; node < node_count; ++node) {
     auto disk = Disk::Open(GetDirectory(node), {.capacity_bytes = capacity_bytes,
                                                 .queue = {.read_threads = 1, .write_threads = 2}});
-    nodes_.push_back(
-        std::make_unique<Node>(loop_.executor(), tls_, options, std::move(disk).value()));
+    nodes_.push_back(std::make_unique<Node>(executors, tls_, options, std::move(disk).value()));
     STRIPELINE_CHECK(nodes_.back()->server.Start(GetAddress(node)).ok());
     tasks(node).ApplyRenewal(kLease, Clock::now(), 1h);
   }
+}
+
+NodeCluster::~NodeCluster() {
+  for (size_t index = 0; index < extra_loops_.size(); ++index) {
+    asio::post(extra_loops_[index].executor(), [this, index] { stop_events_[index].Set(); });
+  }
+  threads_.clear();
 }
 
 PlanBindings NodeCluster::StoreInputs(const Plan& plan, const std::vector<std::string>& contents) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "archival/plan_compiler.h"
@@ -27,7 +28,9 @@ class NodeCluster {
   static constexpr GrantLease kLease{.epoch = 1, .session = 1};
 
   NodeCluster(size_t node_count, const NodeOptions& options,
-              std::optional<uint64_t> capacity_bytes = std::nullopt);
+              std::optional<uint64_t> capacity_bytes = std::nullopt,
+              size_t extra_task_loop_count = 0);
+  ~NodeCluster();
 
   template <typename Result>
   Result Run(Task<Result> task) {
@@ -72,10 +75,10 @@ class NodeCluster {
 
  private:
   struct Node {
-    Node(const Executor& executor, const TlsContext& tls, const NodeOptions& options,
+    Node(NodeExecutors executors, const TlsContext& tls, const NodeOptions& options,
          std::shared_ptr<Disk> disk)
         : disks(std::move(disk)),
-          context({executor, executor}, tls, options, disks, registry),
+          context(std::move(executors), tls, options, disks, registry),
           server(context) {}
 
     prometheus::Registry registry;
@@ -88,6 +91,9 @@ class NodeCluster {
   std::string host_;
   TlsContext tls_ = CreateEphemeralTls();
   EventLoop loop_;
+  std::vector<EventLoop> extra_loops_;  // Each has a thread, and all nodes share them.
+  std::vector<Event> stop_events_;
+  std::vector<std::jthread> threads_;
   RpcClient client_;
   std::vector<std::unique_ptr<Node>> nodes_;
 };

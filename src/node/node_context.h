@@ -18,13 +18,15 @@
 
 namespace stripeline {
 
-// A node has two event loops, so that no customer read waits for a handshake or a flow's
-// encryption. Neither touches the disk. Tests may pass one loop as both.
+// A node has separate event loops, so that no customer read waits for a handshake or a flow's
+// encryption. None touches the disk. Tests may pass one loop as both of the first two.
 struct NodeExecutors {
   Executor customer;  // The customer port, and the calls to `meta` and the archiver.
   Executor task;      // The archival and repair ports, tasks and flows.
   // Behind a fast link, these share the customer port's connections and serve their reads.
   std::vector<Executor> connections;
+  // And these run tasks, while the flows need more than one core.
+  std::vector<Executor> extra_tasks;
 };
 
 // What the parts of a node share. Thread-safe unless noted.
@@ -42,7 +44,7 @@ struct NodeContext {
   std::atomic<NodeId> node_id = 0;
   std::atomic<uint64_t> incarnation = 0;
   std::atomic<uint64_t> latest_epoch = 0;  // Of the archivers' lease, whether or not it is held.
-  GrantHolder grants;                      // Task loop only.
+  GrantHolder grants;
   ReadBacklog read_backlog;
   HeartbeatHistory heartbeats;
 };

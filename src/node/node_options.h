@@ -30,6 +30,9 @@ struct NodeOptions {
   bool yield_to_reads = true;
   // ClusterConfig::pacing.
   bool pacing = true;
+  // Tasks use a further event loop for each this much that the node's flows send and receive: about
+  // half of a core.
+  double bytes_per_s_per_task_loop = 1e9;
   // The lower of the declared rates of the node's link and its rack's uplink.
   double inbound_bytes_per_s = std::numeric_limits<double>::infinity();
 };

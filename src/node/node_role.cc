@@ -20,8 +20,9 @@ namespace {
 // What one thread encrypts and sends on a slow server's core. See journal/node-threads.md.
 constexpr double kBytesPerSecondPerLoop = 10e9 / 8;
 
-// Returns how many event loops serve customers. One without connections never wakes.
-size_t ChooseCustomerLoopCount(double link_bytes_per_s) {
+// Returns how many event loops serve customers, and how many run tasks. An unused one costs
+// nothing.
+size_t ChooseLoopCount(double link_bytes_per_s) {
   const double max_count = std::max(std::thread::hardware_concurrency() / 2, 1U);
   return static_cast<size_t>(
       std::clamp(std::ceil(link_bytes_per_s / kBytesPerSecondPerLoop), 1.0, max_count));
@@ -35,10 +36,12 @@ std::vector<Executor> ListExecutors(const std::vector<EventLoop>& loops) {
 
 struct Node {
   Node(RoleContext& role, const NodeOptions& options)
-      : connection_loops(ChooseCustomerLoopCount(role.process.link_bytes_per_s) - 1),
+      : connection_loops(ChooseLoopCount(role.process.link_bytes_per_s) - 1),
+        extra_task_loops(connection_loops.size()),
         context({.customer = role.executor,
                  .task = task_loop.executor(),
-                 .connections = ListExecutors(connection_loops)},
+                 .connections = ListExecutors(connection_loops),
+                 .extra_tasks = ListExecutors(extra_task_loops)},
                 role.tls, options, disks, role.metrics),
         server(context),
         agent(role, context, server.tasks()) {
@@ -54,6 +57,7 @@ struct Node {
 
   EventLoop task_loop;
   std::vector<EventLoop> connection_loops;
+  std::vector<EventLoop> extra_task_loops;
   DiskSet disks;
   NodeContext context;
   NodeServer server;
@@ -89,9 +93,13 @@ Task<absl::Status> RunNode(RoleContext& role) {
         [&] { return node->context.read_backlog.Start(GetRackLinks(role)); }));
   }
   CO_RETURN_IF_ERROR(node->server.Start(role.process.address));
-  StartBackgroundThread(options.task_priority, [node] {
-    node->task_loop.Run(SleepUntil(TimePoint::max()));
-  }).detach();
+  const auto start_task_loop = [&](EventLoop& loop) {
+    StartBackgroundThread(options.task_priority, [node, &loop] {
+      loop.Run(SleepUntil(TimePoint::max()));
+    }).detach();
+  };
+  start_task_loop(node->task_loop);
+  std::ranges::for_each(node->extra_task_loops, start_task_loop);
   SetTimeSlice(kReadPathTimeSlice);
   for (EventLoop& loop : node->connection_loops) {
     std::thread([node, &loop] { loop.Run(SleepUntil(TimePoint::max())); }).detach();

@@ -24,6 +24,10 @@ constexpr std::array<uint64_t, 9> kLengths = {0, 1, 63, 65, 4095, 4097, 16'384, 
 
 class PlanExecutionTest : public testing::Test {
  protected:
+  explicit PlanExecutionTest(size_t extra_task_loop_count = 0)
+      : cluster_(kNodeCount, {.bytes_per_s_per_task_loop = 1}, std::nullopt,
+                 extra_task_loop_count) {}
+
   // Stores blocks of the given lengths on random nodes, and draws a plan for them.
   void PrepareStripe(const std::function<uint64_t()>& draw_length, uint64_t seed) {
     SeededRandom random(seed);
@@ -154,7 +158,7 @@ class PlanExecutionTest : public testing::Test {
 
   const Topology topology_ =
       BuildTopology({{kRackCount, kNodesPerRack, /*node_rate=*/1e9, /*uplink_rate=*/1e9}}).value();
-  NodeCluster cluster_{kNodeCount, {}};
+  NodeCluster cluster_;
   Plan plan_;
   std::vector<std::string> pieces_;
   PlanBindings bindings_;
@@ -174,6 +178,41 @@ TEST_F(PlanExecutionTest, ParitiesAreExactIfAllConnectionsBreakAtAnyTime) {
   EXPECT_GT(cluster_.SumOverNodes(
                 [](const NodeMetrics& metrics) { return metrics.flow_reconnections.Value(); }),
             0);
+}
+
+class SeveralTaskLoopsTest : public PlanExecutionTest {
+ protected:
+  SeveralTaskLoopsTest() : PlanExecutionTest(/*extra_task_loop_count=*/2) {}
+};
+
+TEST_F(SeveralTaskLoopsTest, TasksFinishOrAreCancelledOnEveryLoop) {
+  constexpr uint64_t kHeldRunCount = 5;
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    // Only a node that has moved bytes uses further loops, and only if its first has tasks.
+    cluster_.Run(Sleep(150ms));
+    PrepareStripe([] { return 500'000; }, seed);
+    std::vector<TaskRequests> held_runs;
+    for (uint64_t run = 0; run < kHeldRunCount + seed; ++run) {
+      PlanBindings bindings = bindings_;
+      for (OutputBinding& output : bindings.outputs) output.copy_id = CopyId::Generate();
+      for (InputBinding& input : bindings.inputs) input.move_copy_id = CopyId::Generate();
+      held_runs.push_back(NodeCluster::CompileRequests(plan_, bindings, /*wire_bytes_per_s=*/0));
+      Spawn(cluster_.context(0).executors.task,
+            [this, requests = held_runs.back()]() -> Task<void> {
+              co_await cluster_.RunTasks(requests);
+            });
+    }
+    ASSERT_EQ(RunAndVerify(), absl::OkStatus()) << "seed=" << seed;
+    ExpectOutputsEqualPieces();
+    for (const TaskRequests& requests : held_runs) {
+      for (const auto& [node, request] : requests)
+        cluster_.Run(cluster_.Cancel(node, request.task_id()));
+    }
+    ASSERT_TRUE(cluster_.Run(NodeCluster::WaitUntil([this] {
+      return cluster_.SumOverNodes(
+                 [](const NodeMetrics& metrics) { return metrics.running_tasks.Value(); }) == 0;
+    })));
+  }
 }
 
 TEST_F(PlanExecutionTest, BlocksOfOneShortLengthGiveThePlainEncoding) {

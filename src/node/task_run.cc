@@ -1,6 +1,7 @@
 #include "node/task_run.h"
 
 #include <algorithm>
+#include <boost/asio/this_coro.hpp>
 #include <utility>
 
 #include "node/copy_report.h"
@@ -154,14 +155,17 @@ void TaskRun::Fail(const absl::Status& status) {
   progressed_.NotifyAll();
 }
 
-TimePoint TaskRun::ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
-                               uint32_t repetition) {
-  if (repetition < repetition_) return confirmation_time_;
+void TaskRun::ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                          uint32_t repetition) {
+  if (repetition < repetition_) return;
   repetition_ = repetition;
   for (const proto::FlowGrant& grant : grants) {
     confirmation_time_ = std::max(confirmation_time_, ApplyGrant(grant));
   }
-  return confirmation_time_;
+}
+
+Task<void> TaskRun::WaitUntilGrantsHold() const {
+  if (confirmation_time_ > Clock::now()) co_await SleepUntil(confirmation_time_);
 }
 
 TimePoint TaskRun::ApplyGrant(const proto::FlowGrant& grant) {
@@ -283,7 +287,8 @@ Task<void> TaskRun::RunSteps() {
 }
 
 Task<absl::Status> TaskRun::RunStep(const proto::TaskStep& step) {
-  StepRunner runner(context_.executors.task, step, ports_, sizes_.segment_bytes);
+  const Executor executor = co_await asio::this_coro::executor;
+  StepRunner runner(executor, step, ports_, sizes_.segment_bytes);
   const absl::Status status = co_await runner.Run();
   step_disk_time_ = std::max(step_disk_time_, runner.disk_wait_time());
   co_return status;

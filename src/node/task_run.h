@@ -27,7 +27,8 @@ struct ConnectionOwners {
   std::function<void(IncomingFlow)> finish_flow;
 };
 
-// One valid task on this node, from its start to its reports. Used from the task loop.
+// One valid task on this node, from its start to its reports. Used from one event loop, except
+// for the constructor, the destructor and lease().
 class TaskRun {
  public:
   TaskRun(NodeContext& context, proto::RunTaskRequest request, TaskClass task_class,
@@ -44,9 +45,11 @@ class TaskRun {
   void Fail(const absl::Status& status);
 
   // Ignores grants of an earlier `repetition` than the latest, and flows that this node does not
-  // send. Returns the time from which the grants may be confirmed.
-  TimePoint ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
-                        uint32_t repetition);
+  // send.
+  void ApplyGrants(const google::protobuf::RepeatedPtrField<proto::FlowGrant>& grants,
+                   uint32_t repetition);
+  // Returns when the grants that were applied before the call may be confirmed.
+  Task<void> WaitUntilGrantsHold() const;
 
   // Takes `flow` if the task expects it.
   absl::Status AttachFlow(IncomingFlow& flow);

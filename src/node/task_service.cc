@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
 #include <utility>
 #include <vector>
 
 #include "archival/task_validator.h"
 #include "leases/lease_timing.h"
+#include "net/run_on_executor.h"
 #include "node/task_failure.h"
 
 namespace stripeline {
@@ -27,14 +29,19 @@ constexpr Duration kFlowSetupTimeout = 60s;
 // How long a result is kept for AwaitTask, and for a request whose first response was lost.
 constexpr Duration kResultRetention = 60s;
 
+void RefuseFlow(IncomingFlow& flow, const absl::Status& cause) {
+  spdlog::debug("flow connection ended: {}", ToStd(cause.message()));
+  ResetSocket(flow.socket->socket());
+}
+
 }  // namespace
 
 TaskService::TaskService(NodeContext& context)
-    : context_(context), removed_task_ids_(kRememberedTaskCount) {}
+    : context_(context), removed_task_ids_(kRememberedTaskCount), loops_(context) {}
 
 void TaskService::Start() {
   Spawn(context_.executors.task, WatchLease());
-  Spawn(context_.executors.task, idle_connections_.ExpireRepeatedly());
+  loops_.Start();
 }
 
 void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
@@ -44,31 +51,21 @@ void TaskService::RegisterMethods(RpcServer& server, TaskClass task_class) {
   server.Register<proto::AwaitTaskRequest>(
       [this](const proto::AwaitTaskRequest& request) { return AwaitTask(request.task_id()); });
   server.Register<proto::SetRatesRequest>(
-      [this](proto::SetRatesRequest request) -> Task<absl::StatusOr<proto::SetRatesResponse>> {
-        const TimePoint confirmation_time = SetRates(request);
-        if (confirmation_time > Clock::now()) co_await SleepUntil(confirmation_time);
-        co_return proto::SetRatesResponse();
-      });
+      [this](proto::SetRatesRequest request) { return SetRates(std::move(request)); });
   server.Register<proto::CancelTasksRequest>(
-      [this](
-          proto::CancelTasksRequest request) -> Task<absl::StatusOr<proto::CancelTasksResponse>> {
-        for (const uint64_t task_id : request.task_ids()) {
-          RemoveTask(task_id, absl::CancelledError("the task was cancelled"));
-        }
-        co_return proto::CancelTasksResponse();
-      });
+      [this](proto::CancelTasksRequest request) { return CancelTasks(std::move(request)); });
 }
 
 Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::RunTask(proto::RunTaskRequest request,
                                                                   TaskClass task_class) {
   const uint64_t task_id = request.task_id();
   if (request.repetition() > 0 && tasks_.contains(task_id)) {
-    tasks_.at(task_id)->ApplyGrants(request.grants(), request.repetition());
+    ApplyGrants(tasks_.at(task_id), request.grants(), request.repetition());
   } else {
     CO_RETURN_IF_ERROR(StartTask(std::move(request), task_class));
   }
-  const std::shared_ptr<TaskRun> run = tasks_.at(task_id);
-  co_return co_await run->WaitUntilSent();
+  const Entry entry = tasks_.at(task_id);
+  co_return co_await RunOnExecutor(entry.loop->executor, entry.run->WaitUntilSent());
 }
 
 absl::Status TaskService::StartTask(proto::RunTaskRequest request, TaskClass task_class) {
@@ -85,13 +82,18 @@ absl::Status TaskService::StartTask(proto::RunTaskRequest request, TaskClass tas
   }
   reserved_memory_bytes_ += memory_bytes;
   const auto finish_flow = [this](IncomingFlow flow) {
-    SpawnNow(context_.executors.task, ServeNextFlow(std::move(flow), /*is_new=*/false));
+    flow.socket->MoveToExecutor(context_.executors.task);
+    Spawn(context_.executors.task, ServeNextFlow(std::move(flow), /*is_new=*/false));
   };
-  const auto run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes,
-                                             ConnectionOwners{&idle_connections_, finish_flow});
-  tasks_[task_id] = run;
+  TaskLoop& loop = loops_.ChooseLoop();
+  ++loop.task_count;
+  const Entry entry = {
+      .run = std::make_shared<TaskRun>(context_, std::move(request), task_class, sizes,
+                                       ConnectionOwners{&loop.idle_connections, finish_flow}),
+      .loop = &loop};
+  tasks_[task_id] = entry;
   tasks_changed_.NotifyAll();
-  Spawn(context_.executors.task, Supervise(task_id, run, memory_bytes));
+  Spawn(context_.executors.task, Supervise(task_id, entry, memory_bytes));
   return absl::OkStatus();
 }
 
@@ -100,19 +102,41 @@ Task<absl::StatusOr<proto::RunTaskResponse>> TaskService::AwaitTask(uint64_t tas
   if (entry == tasks_.end()) {
     co_return absl::NotFoundError(absl::StrFormat("AwaitTask: no such task: task_id=%x", task_id));
   }
-  const std::shared_ptr<TaskRun> run = entry->second;
-  co_return co_await run->WaitForResult();
+  const Entry task = entry->second;
+  co_return co_await RunOnExecutor(task.loop->executor, task.run->WaitForResult());
 }
 
-TimePoint TaskService::SetRates(const proto::SetRatesRequest& request) {
-  TimePoint confirmation_time = TimePoint::min();
+Task<absl::StatusOr<proto::SetRatesResponse>> TaskService::SetRates(
+    proto::SetRatesRequest request) {
+  std::vector<Entry> entries;
   for (const auto& task : request.tasks()) {
     const auto entry = tasks_.find(task.task_id());
     if (entry == tasks_.end()) continue;
-    confirmation_time =
-        std::max(confirmation_time, entry->second->ApplyGrants(task.grants(), task.repetition()));
+    ApplyGrants(entries.emplace_back(entry->second), task.grants(), task.repetition());
   }
-  return confirmation_time;
+  // A task that was removed may still be sending on another loop.
+  if (std::cmp_less(entries.size(), request.tasks_size())) co_await loops_.WaitForPostedWork();
+  for (const Entry& entry : entries) {
+    co_await RunOnExecutor(entry.loop->executor, entry.run->WaitUntilGrantsHold());
+  }
+  co_return proto::SetRatesResponse();
+}
+
+Task<absl::StatusOr<proto::CancelTasksResponse>> TaskService::CancelTasks(
+    proto::CancelTasksRequest request) {
+  for (const uint64_t task_id : request.task_ids()) {
+    RemoveTask(task_id, absl::CancelledError("the task was cancelled"));
+  }
+  co_await loops_.WaitForPostedWork();
+  co_return proto::CancelTasksResponse();
+}
+
+void TaskService::ApplyGrants(const Entry& entry,
+                              google::protobuf::RepeatedPtrField<proto::FlowGrant> grants,
+                              uint32_t repetition) {
+  asio::dispatch(entry.loop->executor, [run = entry.run, grants = std::move(grants), repetition] {
+    run->ApplyGrants(grants, repetition);
+  });
 }
 
 absl::Status TaskService::CheckAdmissible(const proto::RunTaskRequest& request) const {
@@ -135,22 +159,22 @@ TaskBufferSizes TaskService::ChooseBufferSizes() const {
                                                                          : kSmallBuffers;
 }
 
-Task<void> TaskService::Supervise(uint64_t task_id, std::shared_ptr<TaskRun> run,
-                                  uint64_t memory_bytes) {
+Task<void> TaskService::Supervise(uint64_t task_id, Entry entry, uint64_t memory_bytes) {
   const NodeMetrics& metrics = context_.metrics;
   metrics.running_tasks.Increment();
-  co_await run->Run();
+  co_await RunOnExecutor(entry.loop->executor, entry.run->Run());
+  --entry.loop->task_count;
   metrics.running_tasks.Decrement();
   reserved_memory_bytes_ -= memory_bytes;
 
-  const absl::Status status = run->status();
+  const absl::Status status = entry.run->status();
   (status.ok() ? metrics.succeeded_tasks : metrics.failed_tasks).Increment();
   if (absl::IsDataLoss(status) && ToTaskFailure(status).has_bad_copy_id())
     metrics.bad_copies.Increment();
   if (!status.ok() && !absl::IsCancelled(status)) {
     spdlog::warn("task failed: task_id={:x}: {}", task_id, ToStd(status.message()));
   }
-  run.reset();
+  entry.run.reset();
   if (!tasks_.contains(task_id)) co_return;
   co_await Sleep(kResultRetention);
   RemoveTask(task_id, absl::CancelledError());
@@ -163,13 +187,16 @@ Task<void> TaskService::AcceptFlow(Socket socket) {
 }
 
 Task<void> TaskService::ServeNextFlow(IncomingFlow flow, bool is_new) {
-  if (const absl::Status status = co_await AttachFlow(flow, is_new); !status.ok()) {
-    spdlog::debug("flow connection ended: {}", ToStd(status.message()));
-    ResetSocket(flow.socket->socket());
-  }
+  const absl::StatusOr<Entry> entry = co_await FindTaskOfFlow(flow, is_new);
+  if (!entry.ok()) co_return RefuseFlow(flow, entry.status());
+  flow.socket->MoveToExecutor(entry->loop->executor);
+  asio::dispatch(entry->loop->executor, [run = entry->run, flow = std::move(flow)]() mutable {
+    if (const absl::Status status = run->AttachFlow(flow); !status.ok()) RefuseFlow(flow, status);
+  });
 }
 
-Task<absl::Status> TaskService::AttachFlow(IncomingFlow& flow, bool is_new) {
+Task<absl::StatusOr<TaskService::Entry>> TaskService::FindTaskOfFlow(IncomingFlow& flow,
+                                                                     bool is_new) {
   const TimePoint deadline = Clock::now() + kFlowSetupTimeout;
   const TimeoutGuard guard(context_.executors.task, kFlowSetupTimeout,
                            [&flow] { ResetSocket(flow.socket->socket()); });
@@ -182,7 +209,7 @@ Task<absl::Status> TaskService::AttachFlow(IncomingFlow& flow, bool is_new) {
       co_return absl::NotFoundError(absl::StrFormat("no such task: task_id=%x", task_id));
     }
   }
-  co_return tasks_.at(task_id)->AttachFlow(flow);
+  co_return tasks_.at(task_id);
 }
 
 void TaskService::ApplyRenewal(GrantLease lease, TimePoint requested_at, Duration duration) {
@@ -208,13 +235,17 @@ Task<void> TaskService::WatchLease() {
     const TimePoint now = Clock::now();
     context_.metrics.lease_held.Set(now < expiry ? 1 : 0);
     RemoveTasksWithoutSession();
+    loops_.UpdateLoopCount(now);
     const TimePoint deadline = now < expiry ? expiry : expiry + kMaxLeaseLapse;
     co_await lease_changed_.WaitUntil(now < deadline ? deadline : TimePoint::max());
   }
 }
 
 void TaskService::RemoveTask(uint64_t task_id, const absl::Status& cause) {
-  if (const auto entry = tasks_.extract(task_id)) entry.mapped()->Fail(cause);
+  if (const auto entry = tasks_.extract(task_id)) {
+    asio::dispatch(entry.mapped().loop->executor,
+                   [run = entry.mapped().run, cause] { run->Fail(cause); });
+  }
   removed_task_ids_.Insert(task_id);
   tasks_changed_.NotifyAll();
 }
@@ -222,8 +253,8 @@ void TaskService::RemoveTask(uint64_t task_id, const absl::Status& cause) {
 void TaskService::RemoveTasksWithoutSession() {
   const GrantLease lease = context_.grants.GetLease(Clock::now());
   std::vector<uint64_t> task_ids;
-  for (const auto& [task_id, run] : tasks_) {
-    if (run->lease() != lease) task_ids.push_back(task_id);
+  for (const auto& [task_id, entry] : tasks_) {
+    if (entry.run->lease() != lease) task_ids.push_back(task_id);
   }
   for (const uint64_t task_id : task_ids) {
     RemoveTask(task_id, absl::FailedPreconditionError("the lease has ended"));

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "gateway/storage/run_on_executor.h"
 #include "metadata/limits.h"
+#include "net/run_on_executor.h"
 
 namespace stripeline::gateway {
 namespace {

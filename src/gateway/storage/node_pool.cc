@@ -5,7 +5,7 @@
 #include <map>
 #include <utility>
 
-#include "gateway/storage/run_on_executor.h"
+#include "net/run_on_executor.h"
 
 namespace stripeline::gateway {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "gateway/storage/run_on_executor.h"
+#include "net/run_on_executor.h"
 
 namespace stripeline::gateway {
 namespace {

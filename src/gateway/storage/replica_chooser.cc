@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "gateway/storage/run_on_executor.h"
+#include "net/run_on_executor.h"
 #include "placement/failure_avoidance.h"
 
 namespace stripeline::gateway {

@@ -7,7 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 // clang-format on
 
-namespace stripeline::gateway {
+namespace stripeline {
 
 // Runs `task` on the event loop of `executor`, and resumes the caller on its own loop. Tasks that
 // one loop sends to another start in the order of the calls.
@@ -17,4 +17,4 @@ Task<Result> RunOnExecutor(const Executor& executor, Task<Result> task) {
   co_return co_await asio::co_spawn(executor, std::move(task), asio::use_awaitable);
 }
 
-}  // namespace stripeline::gateway
+}  // namespace stripeline
