@@ -86,9 +86,16 @@ absl::StatusOr<proto::ListJobsResponse> ListJobs(const Reader& state,
                                                  const proto::ListJobsRequest& request) {
   if (!request.job_id().empty()) RETURN_IF_ERROR(CheckId("job_id", request.job_id()));
   proto::ListJobsResponse response;
-  response.set_next_page_token(
-      state.ListPage(MakeKey(Table::kJob, request.job_id()), request, *response.mutable_jobs()));
-  for (proto::StoredJob& job : *response.mutable_jobs()) AttachCounters(state, job);
+  const auto add_job = [&](std::string_view key, std::string_view value) {
+    proto::StoredJob& job = *response.add_jobs() = ParseRecord<proto::StoredJob>(value);
+    job.set_job_id(GetTrailingId(key));  // Outside the root, the value is empty.
+    AttachCounters(state, job);
+  };
+  std::string& page_token = *response.mutable_next_page_token() = request.page_token();
+  do {
+    page_token = state.ScanPage(MakeKey(Table::kJob, request.job_id()), page_token,
+                                kMaxListEntryCount, add_job);
+  } while (!request.is_paged() && !page_token.empty());
   SortJobsByAge(response);
   return response;
 }
