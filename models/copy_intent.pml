@@ -1,7 +1,7 @@
 /*
  * A CopyObject whose source and destination keys are in different metadata groups. It must take
- * effect at one instant, so its source is current when it commits. It is a design
- * (journal/metadata-groups.md) that the product does not implement yet.
+ * effect at one instant, so its source is current when it commits. src/metadata/conflicts.h and
+ * src/client/conflicts.h implement it.
  *
  * After writing the bytes, the gateway stores an intent on the source key if its version is
  * unchanged, commits at the destination, and clears the intent. Any of its requests may arrive

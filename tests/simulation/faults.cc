@@ -22,9 +22,13 @@ auto& DrawElement(World& world, Range& range) {
 
 Process& DrawProcess(World& world) {
   const double draw = world.timeline.random().DrawFraction();
-  if (draw < 0.15) return *world.meta;
+  if (draw < 0.15) return world.root();
   if (draw < 0.35) return *DrawElement(world, world.archivers);
   if (draw < 0.45) return *DrawElement(world, world.gateways);
+  if (draw < 0.65 && world.group_count > 1) {
+    world.Count("fault_outside_root");
+    return *world.metas[1 + world.timeline.random().DrawIndex(world.group_count - 1)];
+  }
   return *DrawElement(world, world.nodes);
 }
 
@@ -69,7 +73,7 @@ void InjectPowerLoss(World& world) {
     CrashFor(world, *world.nodes[node], DrawFaultDuration(world));
   }
   if (!is_whole_cluster) return;
-  CrashFor(world, *world.meta, DrawFaultDuration(world));
+  for (const auto& meta : world.metas) CrashFor(world, *meta, DrawFaultDuration(world));
   for (const auto& archiver : world.archivers) CrashFor(world, *archiver, DrawFaultDuration(world));
 }
 
@@ -88,7 +92,7 @@ void ReplaceDisk(World& world, NodeId node_id, const Disk::Files& files) {
 // start of a copy that is written here in one.
 void RollBackDisk(World& world, NodeId node_id, Disk::Files snapshot) {
   for (const auto& [copy_id, file] : world.nodes[node_id]->disk().files()) {
-    const auto copy = world.meta->state().FindCopy(node_id, copy_id);
+    const auto copy = world.GetIdOwner(copy_id).state().FindCopy(node_id, copy_id);
     if (!copy || copy->state() != proto::COPY_PENDING || world.timeline.DrawChance(0.5)) continue;
     snapshot.try_emplace(copy_id,
                          Disk::File{.block_id = file.block_id,
@@ -124,7 +128,7 @@ void StartDrain(World& world, NodeId node) {
   proto::SetNodeModeRequest request;
   request.set_node_id(node);
   request.set_mode(proto::NODE_DRAINING);
-  world.meta->RunRequest(request).IgnoreError();
+  world.root().RunRequest(request).IgnoreError();
 }
 
 // Each kind of message fault is off in half of the schedules, so that the others get far.

@@ -5,12 +5,14 @@
 #include "gateway/storage/object_writer.h"
 #include "gateway/storage/packer.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/namespace_client.h"
 
 namespace stripeline::simulation {
 namespace {
 
 constexpr int kCustomerCount = 3;
-constexpr size_t kKeyCount = 12;  // Of each customer.
+constexpr size_t kKeysPerGroup = 12;  // Of each customer.
+constexpr int kNamespaceClientCount = 2;
 
 }  // namespace
 
@@ -28,15 +30,20 @@ Task<void> Gateway::Run() {
   gateway::Backend backend(shared, /*worker_index=*/0);
   backend_ = &backend;
   for (int customer = 0; customer < kCustomerCount; ++customer) Spawn(RunCustomer(customer));
+  for (int index = 0; index < kNamespaceClientCount && world_.group_count > 1; ++index) {
+    Spawn(RunNamespaceClient(world_, backend.meta()));
+  }
   co_await Event().Wait();
 }
+
+size_t Gateway::GetKeyCount() const { return kKeysPerGroup * world_.group_count; }
 
 std::string Gateway::MakeKey(int customer, size_t number) const {
   return absl::StrCat(index_, "/", customer, "/", number);
 }
 
 Task<void> Gateway::RunCustomer(int customer) {
-  while (next_key_numbers_[customer] < kKeyCount) {
+  while (next_key_numbers_[customer] < GetKeyCount()) {
     co_await SleepBetween({}, 100ms);
     co_await PutObject(MakeKey(customer, next_key_numbers_[customer]++));
   }
@@ -45,7 +52,7 @@ Task<void> Gateway::RunCustomer(int customer) {
   const Duration max_pause = timeline().DrawDuration(500ms, 6s);
   co_await SleepBetween({}, 5s);
   while (timeline().now() < world_.fault_end_time) {
-    const std::string key = MakeKey(customer, timeline().random().DrawIndex(kKeyCount));
+    const std::string key = MakeKey(customer, timeline().random().DrawIndex(GetKeyCount()));
     (co_await ReadObject(key)).IgnoreError();
     if (timeline().DrawChance(delete_probability)) {
       co_await DeleteObject(key);
@@ -141,7 +148,7 @@ void Gateway::StartFinalReads() {
 
 Task<void> Gateway::ReadAllObjects() {
   for (int customer = 0; customer < kCustomerCount; ++customer) {
-    for (size_t number = 0; number < kKeyCount; ++number) {
+    for (size_t number = 0; number < GetKeyCount(); ++number) {
       const absl::Status status = co_await ReadObject(MakeKey(customer, number));
       if (!status.ok()) world_.Fail("object is unreadable: " + status.ToString());
     }

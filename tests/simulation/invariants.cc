@@ -44,8 +44,9 @@ bool HasStripeThatFreesNoSpace(const std::vector<uint64_t>& lengths, uint64_t to
 }
 
 // Returns whether the skips of the last job account for every replicated block and byte: one stripe
-// that frees no space, and the remainder.
-bool AreReplicatedBlocksSkipped(const Reader& state) {
+// that frees no space, and each group's remainder.
+bool AreReplicatedBlocksSkipped(const World& world) {
+  const Reader state = world.root().state();
   proto::JobRecord last_job;
   for (const auto& stored : state.List<proto::StoredJob>(MakeKey(Table::kJob))) {
     const auto job = metadata::ParseRecord<proto::JobRecord>(stored.description());
@@ -56,14 +57,23 @@ bool AreReplicatedBlocksSkipped(const Reader& state) {
   const proto::SkippedBlocks& stripe = skips["no-space-freed"];
   const proto::SkippedBlocks& remainder = skips["remainder"];
   std::vector<uint64_t> lengths;
-  for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
-    if (block.stripe_id().empty()) lengths.push_back(block.length());
+  bool has_such_stripe = false;
+  for (const auto& meta : world.metas) {
+    std::vector<uint64_t> group_lengths;
+    for (const auto& block : meta->state().List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+      if (block.stripe_id().empty()) group_lengths.push_back(block.length());
+    }
+    if (group_lengths.size() > kDataPieces + kMaxUnarchivedBlocks) return false;
+    has_such_stripe |= group_lengths.size() >= kDataPieces &&
+                       HasStripeThatFreesNoSpace(group_lengths, stripe.bytes());
+    lengths.insert(lengths.end(), group_lengths.begin(), group_lengths.end());
   }
   return last_job.state() == proto::JOB_STATE_DONE && skips.size() == 2 &&
-         stripe.blocks() == kDataPieces && remainder.blocks() <= kMaxUnarchivedBlocks &&
+         stripe.blocks() == kDataPieces &&
+         remainder.blocks() <= uint64_t{world.group_count} * kMaxUnarchivedBlocks &&
          stripe.blocks() + remainder.blocks() == lengths.size() &&
          stripe.bytes() + remainder.bytes() == std::reduce(lengths.begin(), lengths.end()) &&
-         HasStripeThatFreesNoSpace(lengths, stripe.bytes());
+         has_such_stripe;
 }
 
 std::string GetEtag(const Reader& state, const std::string& key) {
@@ -82,13 +92,14 @@ void Invariants::RecordPayload(const std::string& block_id, const std::string& p
 
 void Invariants::BeginChange(const std::string& key, const std::string& etag) {
   pending_changes_[key].insert(etag);
-  was_absent_[key] = !world_.meta->state().Contains(metadata::MakeObjectKey(kBucket, key));
+  was_absent_[key] =
+      !world_.GetKeyOwner(kBucket, key).state().Contains(metadata::MakeObjectKey(kBucket, key));
 }
 
 void Invariants::AcknowledgeChange(const std::string& key, const std::string& etag) {
   if (!etag.empty()) world_.loss_invariant->RecordAcknowledgement(etag);
   std::multiset<std::string>& pending = pending_changes_[key];
-  if (world_.first_rollback_time || !pending.contains(etag)) return;
+  if (world_.GetKeyOwner(kBucket, key).has_rolled_back() || !pending.contains(etag)) return;
   pending.erase(pending.find(etag));
   // Only a delete of an absent key may have written nothing.
   if (!etag.empty() || !was_absent_[key]) {
@@ -99,15 +110,17 @@ void Invariants::AcknowledgeChange(const std::string& key, const std::string& et
 void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable) {
   world_.loss_invariant->RecordDiskFault(world_.nodes[node]->disk().files().at(copy_id).block_id);
   const uint64_t incarnation =
-      is_detectable ? world_.meta->state().GetNode(node)->incarnation() : UINT64_MAX;
+      is_detectable ? world_.root().state().GetNode(node)->incarnation() : UINT64_MAX;
   // A rollback may bring back a corrupt file that a wipe has removed.
   destroyed_copies_[copy_id] = std::max(destroyed_copies_[copy_id], incarnation);
 }
 
-void Invariants::CheckTransaction(const Reader& before, const BufferedTransaction& after) {
+void Invariants::CheckTransaction(GroupId group, const Reader& before,
+                                  const BufferedTransaction& after) {
   const Reader state(after);
   const bool is_recovery = after.writes().contains(std::string(kDeletesFrozenKey));
-  if (after.writes().contains(std::string(metadata::kLeaseKey)) && !is_recovery) {
+  if (group == kRootGroup && after.writes().contains(std::string(metadata::kLeaseKey)) &&
+      !is_recovery) {
     world_.lease_invariants->CheckLeaseChange(
         before.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey),
         state.Get<proto::LeaseRecord>(metadata::kLeaseKey));
@@ -132,6 +145,13 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
     }
     if (key.front() != static_cast<char>(Table::kBlock) || !value) continue;
     const auto block = metadata::ParseRecord<proto::BlockRecord>(*value);
+    const auto is_foreign = [&](const auto& copy) {
+      return GetOwnerGroup(copy.copy_id()) != group;
+    };
+    if (GetOwnerGroup(block.block_id()) != group ||
+        std::ranges::any_of(block.copies(), is_foreign)) {
+      return world_.Fail("a group has a block of another: block_id=" + EncodeHex(block.block_id()));
+    }
     CheckBlock(state, before.Find<proto::BlockRecord>(key), block);
     if (IsStriped(block)) changed_stripe_ids.insert(block.stripe_id());
   }
@@ -144,7 +164,7 @@ void Invariants::CheckTransaction(const Reader& before, const BufferedTransactio
 // it forgets the results that make a retry idempotent.
 void Invariants::CheckObject(const Reader& before, const Reader& after, const std::string& key) {
   const std::string etag = GetEtag(after, key);
-  if (world_.first_rollback_time || etag == GetEtag(before, key)) return;
+  if (world_.GetKeyOwner(kBucket, key).has_rolled_back() || etag == GetEtag(before, key)) return;
   std::multiset<std::string>& pending = pending_changes_[key];
   const auto change = pending.find(etag);
   if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
@@ -250,11 +270,12 @@ void Invariants::CheckStripe(const Reader& after, const std::string& stripe_id, 
     world_.Fail("incomplete stripe was committed: stripe_id=" + EncodeHex(stripe_id));
   }
   if (is_new) world_.Count("stripe_committed");
+  if (is_new && GetOwnerGroup(stripe_id) != kRootGroup) world_.Count("stripe_outside_root");
   if (is_new && stripe.stripe().deleted_bytes() > 0) world_.Count("deleted_block_committed");
 }
 
 void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
-  const auto copy = world_.meta->state().FindCopy(node, copy_id);
+  const auto copy = world_.GetIdOwner(copy_id).state().FindCopy(node, copy_id);
   if (copy && copy->state() != proto::COPY_TOMBSTONED && copy->state() != proto::COPY_PENDING &&
       !world_.loss_invariant->HasLostTombstone(copy_id)) {
     world_.Fail("deleted a copy in use: block_id=" + EncodeHex(copy->block_id()));
@@ -263,10 +284,23 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
 }
 
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
-  const Reader state = world_.meta->state();
+  const bool is_remainder_excused = is_last_check && AreReplicatedBlocksSkipped(world_);
+  size_t copy_count = 0;
+  for (const auto& meta : world_.metas) {
+    const std::string work =
+        FindUnfinishedGroupWork(meta->state(), is_remainder_excused, copy_count);
+    if (!work.empty()) return absl::StrCat(work, " group=", meta->group());
+  }
+  size_t file_count = 0;
+  for (const auto& node : world_.nodes) file_count += node->disk().files().size();
+  return file_count == copy_count ? "" : "a file is an orphan";
+}
+
+std::string Invariants::FindUnfinishedGroupWork(const Reader& state, bool is_remainder_excused,
+                                                size_t& copy_count) const {
   const auto space = state.GetSpace();
-  const bool is_archived = space.replicated_block_count() <= kMaxUnarchivedBlocks ||
-                           (is_last_check && AreReplicatedBlocksSkipped(state));
+  const bool is_archived =
+      space.replicated_block_count() <= kMaxUnarchivedBlocks || is_remainder_excused;
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
               space.pending_copy_count() >
           0 ||
@@ -276,7 +310,6 @@ std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
   for (const auto& stripe : state.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {
     if (2 * stripe.deleted_bytes() >= stripe.data_bytes()) return "a stripe is not compacted";
   }
-  size_t copy_count = 0;
   for (const auto& block : state.List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
     for (const proto::BlockCopy& copy : block.copies()) {
       if (!IsIntact(block, copy)) return "a copy is lost: block_id=" + EncodeHex(block.block_id());
@@ -285,9 +318,7 @@ std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
       ++copy_count;
     }
   }
-  size_t file_count = 0;
-  for (const auto& node : world_.nodes) file_count += node->disk().files().size();
-  return file_count == copy_count ? "" : "a file is an orphan";
+  return "";
 }
 
 }  // namespace stripeline::simulation

@@ -31,13 +31,16 @@ class Invariants {
   void RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable);
 
   // `after` holds a transaction's writes on top of `before`.
-  void CheckTransaction(const metadata::Reader& before, const BufferedTransaction& after);
+  void CheckTransaction(GroupId group, const metadata::Reader& before,
+                        const BufferedTransaction& after);
   void CheckDeletion(NodeId node, const std::string& copy_id);
 
   // Returns what keeps the cluster from being fully repaired, archived and cleaned up, or nothing.
   std::string FindUnfinishedWork(bool is_last_check) const;
 
  private:
+  std::string FindUnfinishedGroupWork(const metadata::Reader& state, bool is_remainder_excused,
+                                      size_t& copy_count) const;
   void CheckObject(const metadata::Reader& before, const metadata::Reader& after,
                    const std::string& key);
   void CheckBlock(const metadata::Reader& after, const std::optional<proto::BlockRecord>& old_block,

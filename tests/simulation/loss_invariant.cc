@@ -5,6 +5,7 @@
 #include "metadata/object_codec.h"
 #include "packing/block_origin.h"
 #include "tests/simulation/gateway.h"
+#include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
 
 namespace stripeline::simulation {
@@ -22,13 +23,13 @@ uint64_t GetLength(const std::map<std::string, uint64_t>& lengths, const std::st
 
 }  // namespace
 
-void LossInvariant::RecordTransaction(const metadata::Reader& before,
+void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& before,
                                       const BufferedTransaction& after) {
   for (const auto& [key, value] : after.writes()) {
     const auto table = static_cast<Table>(key.front());
     if (value && key == kDeletesFrozenKey) {
-      is_rollback_detected_ = true;
-    } else if (table == Table::kObject) {
+      undetected_groups_.erase(group);
+    } else if (key.starts_with(metadata::MakeObjectKey(kBucket, ""))) {
       const auto object = value ? metadata::DecodeObject(key, *value) : proto::ObjectRecord();
       const std::optional<std::string> old_value = before.store().Get(key);
       const std::string old_etag = old_value ? metadata::DecodeObject(key, *old_value).etag() : "";
@@ -36,6 +37,7 @@ void LossInvariant::RecordTransaction(const metadata::Reader& before,
       if (!value) continue;
       Object& entry = objects_[object.etag()];
       entry.key = object.key();
+      entry.group = group;
       entry.extents.assign(object.extents().begin(), object.extents().end());
       entry.is_listed = true;
       entry.may_be_aborted = false;
@@ -62,12 +64,17 @@ void LossInvariant::RecordTransaction(const metadata::Reader& before,
   }
 }
 
-void LossInvariant::RecordRollback(const metadata::Reader& state, bool is_detected) {
-  is_rollback_detected_ = is_detected;
-  lost_tombstones_.merge(tombstones_);
+void LossInvariant::RecordRollback(const MetaServer& meta, bool is_detected) {
+  undetected_groups_.erase(meta.group());
+  if (!is_detected) undetected_groups_.insert(meta.group());
+  for (const std::string& copy_id : std::set(tombstones_)) {
+    if (GetOwnerGroup(copy_id) == meta.group())
+      lost_tombstones_.insert(tombstones_.extract(copy_id));
+  }
   for (auto& [etag, object] : objects_) {
+    if (object.group != meta.group()) continue;
     const std::string key = metadata::MakeObjectKey(kBucket, object.key);
-    const std::optional<std::string> value = state.store().Get(key);
+    const std::optional<std::string> value = meta.store().Get(key);
     const auto listed = value ? metadata::DecodeObject(key, *value) : proto::ObjectRecord();
     object.is_listed = listed.etag() == etag;
     object.was_exposed |= IsExposed(object);

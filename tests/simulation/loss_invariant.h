@@ -26,15 +26,16 @@ class LossInvariant {
   explicit LossInvariant(World& world) : world_(world) {}
 
   // `after` holds a transaction's writes on top of `before`.
-  void RecordTransaction(const metadata::Reader& before, const BufferedTransaction& after);
+  void RecordTransaction(GroupId group, const metadata::Reader& before,
+                         const BufferedTransaction& after);
   void RecordAcknowledgement(const std::string& etag) { objects_[etag].is_acknowledged = true; }
   // The upload that would become the object with `etag` has expired.
   void RecordExpiry(const std::string& etag) {
     objects_[etag].is_deleted |= !objects_[etag].is_acknowledged;
   }
   void RecordDiskFault(const std::string& block_id) { faulted_block_ids_.insert(block_id); }
-  // The metadata now has `state`.
-  void RecordRollback(const metadata::Reader& state, bool is_detected);
+  // `meta` has just been rolled back.
+  void RecordRollback(const MetaServer& meta, bool is_detected);
 
   // Returns whether the metadata may list the object with `etag` although its bytes are gone.
   bool MayBeUnreadable(const std::string& etag) const;
@@ -49,6 +50,7 @@ class LossInvariant {
  private:
   struct Object {
     std::string key;
+    GroupId group = kRootGroup;
     std::vector<proto::Extent> extents;
     bool is_acknowledged = false;
     bool is_listed = false;  // By the current metadata.
@@ -60,7 +62,9 @@ class LossInvariant {
   using Lengths = std::map<std::string, uint64_t>;  // By block ID.
 
   bool IsNeeded(const Object& object) const;
-  bool IsExposed(const Object& object) const { return !object.is_listed || !is_rollback_detected_; }
+  bool IsExposed(const Object& object) const {
+    return !object.is_listed || undetected_groups_.contains(object.group);
+  }
   // Returns how much of each block is in the published files but `excluded_copy_id`.
   Lengths ListStoredLengths(const std::string& excluded_copy_id) const;
   // Returns `stored` with the blocks that can be decoded from it.
@@ -78,7 +82,7 @@ class LossInvariant {
   std::set<std::string> published_copies_;
   std::set<std::string> tombstones_;
   std::set<std::string> lost_tombstones_;
-  bool is_rollback_detected_ = true;
+  std::set<GroupId> undetected_groups_;  // Those that have not detected their rollback.
 };
 
 }  // namespace stripeline::simulation

@@ -29,6 +29,9 @@ int main(int argc, char** argv) {
       {"ignore-delete-conditions", PlantedBug::kIgnoreDeleteConditions},
       {"ignore-heartbeat-gaps", PlantedBug::kIgnoreHeartbeatGaps},
       {"expire-as-client-abort", PlantedBug::kExpireAsClientAbort},
+      {"remove-intent-without-abort", PlantedBug::kRemoveIntentWithoutAbort},
+      {"skip-emptiness-check", PlantedBug::kSkipEmptinessCheck},
+      {"list-root-only", PlantedBug::kListRootOnly},
   };
   uint64_t seed = 0;
   stripeline::simulation::ScheduleOptions options;
@@ -37,6 +40,7 @@ int main(int argc, char** argv) {
   app.add_option("seed", seed)->required();
   app.add_option("--bug", options.bug, "Plant a bug")->transform(CLI::CheckedTransformer(bugs));
   app.add_flag("--rollbacks", options.has_rollbacks, "Also restore or roll back the metadata");
+  app.add_option("--groups", options.group_count, "Metadata groups")->check(CLI::Range(1, 8));
   app.add_flag("--verbose", is_verbose, "Print the logs of the roles");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/groups.h"
 #include "metadata/history.h"
+#include "metalog/identity.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/loss_invariant.h"
+#include "tests/simulation/namespace_invariants.h"
 #include "tests/simulation/planted_bugs.h"
 
 namespace stripeline::simulation {
@@ -39,9 +42,16 @@ Duration MetaServer::GetQuarantineDuration() const {
   return world_.bug == PlantedBug::kSkipQuarantine ? 0s : world_.quarantine_duration;
 }
 
+void MetaServer::InitializeStore() {
+  metalog::EnsureClusterId(*store_);
+  if (group_ == kRootGroup) metadata::InitializeGroups(*store_, world_.group_count);
+}
+
 void MetaServer::RollBack(const Snapshot& snapshot, RollbackKind kind, Duration downtime) {
-  spdlog::warn("rollback: kind={} index={} of {}", static_cast<int>(kind), snapshot.index, index_);
+  spdlog::warn("rollback: group={} kind={} index={} of {}", group_, static_cast<int>(kind),
+               snapshot.index, index_);
   Crash();
+  has_rolled_back_ = true;
   store_ = std::make_shared<MemoryKeyValueStore>(*snapshot.store);
   index_ = snapshot.index;
   if (kind == RollbackKind::kRestore) {
@@ -68,6 +78,8 @@ Task<absl::Status> MetaServer::RunAfterDowntime() {
 
 proto::HistoryMark MetaServer::GetHistoryMark() {
   proto::HistoryMark mark;
+  mark.set_cluster_id(
+      EncodeHex(state().GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey).cluster_id()));
   mark.set_branch_id(GetBranchId(*store_));
   mark.set_index(index_);
   mark.set_unix_ms(GetMarkUnixMs(*store_, GetUnixMilliseconds()));
@@ -88,23 +100,27 @@ Task<absl::StatusOr<bool>> MetaServer::FreezeIfLost(const proto::HistoryMark& ma
 
 Task<absl::Status> MetaServer::Run() {
   // This member is always the writer.
-  MetaService service(*this, /*query_writer=*/nullptr, GetQuarantineDuration(), kWriteTimeout);
+  MetaClient root(executor(), nullptr, world_.config);
+  MetaService service(*this, /*query_writer=*/nullptr, GetQuarantineDuration(), kWriteTimeout,
+                      {.group = group_, .group_count = world_.group_count, .root = &root});
   RpcServer server(executor(), nullptr);
   server.Register<proto::MetaRequest>([&](proto::MetaRequest request, const ServerCall& call) {
     // Only nodes have a certificate name.
     return call.peer->name.empty() ? HandleRequest(service, std::move(request))
                                    : service.HandleFromNode(call.peer->name, std::move(request));
   });
-  for (const ProcessConfig& voter : world_.config.metas)
+  for (const ProcessConfig& voter : voters_)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
   Spawn(service.MigrateDigestsForever());
+  if (world_.group_count > 1) Spawn(service.groups().RunForever());
   co_await service.AdvanceTimeForever();
   co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<proto::MetaResponse>> MetaServer::HandleRequest(MetaService& service,
                                                                     proto::MetaRequest request) {
+  CO_RETURN_IF_ERROR(service.groups().CheckAddressee(request));
   ApplyPlantedBug(world_, request);
   if (request.method() == proto::CommitStripesRequest::descriptor()->name() &&
       timeline().now() < world_.fault_end_time && timeline().DrawChance(kLateCommitProbability)) {
@@ -133,8 +149,9 @@ absl::Status MetaServer::ApplyTransaction(const TransactionFunction& function) {
   RETURN_IF_ERROR(function(transaction));
   if (transaction.writes().empty()) return absl::OkStatus();
   if (spdlog::should_log(spdlog::level::debug)) LogChanges(index_ + 1, transaction);
-  world_.invariants->CheckTransaction(state(), transaction);
-  world_.loss_invariant->RecordTransaction(state(), transaction);
+  world_.invariants->CheckTransaction(group_, state(), transaction);
+  world_.namespace_invariants->CheckTransaction(state(), transaction);
+  world_.loss_invariant->RecordTransaction(group_, state(), transaction);
   const bool has_readers = store_.use_count() > 1;
   const auto next = has_readers ? std::make_shared<MemoryKeyValueStore>(*store_)
                                 : std::make_shared<MemoryKeyValueStore>(std::move(*store_));
@@ -149,13 +166,16 @@ absl::StatusOr<std::string> MetaServer::RunMessage(const google::protobuf::Messa
   envelope.set_method(request.GetDescriptor()->name());
   envelope.set_body(request.SerializeAsString());
   envelope.set_request_id(RawId::Generate().ToBytes());
+  envelope.set_group_id(group_);
+  envelope.set_is_partitioned(world_.group_count > 1);
   envelope.set_issued_at_unix_ms(GetUnixMilliseconds());
   absl::StatusOr<std::string> response;
   RETURN_IF_ERROR(ApplyTransaction([&](KeyValueTransaction& transaction) {
-    response = metadata::RunTransaction(
-        transaction,
-        {.now_unix_ms = GetUnixMilliseconds(), .quarantine_duration = GetQuarantineDuration()},
-        envelope);
+    response = metadata::RunTransaction(transaction,
+                                        {.now_unix_ms = GetUnixMilliseconds(),
+                                         .group_id = group_,
+                                         .quarantine_duration = GetQuarantineDuration()},
+                                        envelope);
     return response.status();
   }));
   return response;

@@ -14,13 +14,22 @@ enum class RollbackKind : uint8_t {
   kMemorySnapshot,  // They continue the snapshot's branch.
 };
 
-// The product's metadata service on one linearizable store, at the address of every voter. A crash
-// stands for a failover: it keeps the committed transactions, loses the failure detector, and
-// leaves the callers of running transactions without an answer. Half of the crashes start a branch,
-// as the restart of a voter does.
+// The product's metadata service on one linearizable store, at the address of every voter of one
+// group. A crash stands for a failover: it keeps the committed transactions, loses the failure
+// detector, and leaves the callers of running transactions without an answer. Half of the crashes
+// start a branch, as the restart of a voter does.
 class MetaServer final : public Process, private ReplicatedStore {
  public:
-  explicit MetaServer(World& world) : Process(world.timeline), world_(world) {}
+  MetaServer(World& world, GroupId group)
+      : Process(world.timeline),
+        world_(world),
+        group_(group),
+        voters_(world.config.ListMetas(group)) {}
+
+  GroupId group() const { return group_; }
+  bool has_rolled_back() const { return has_rolled_back_; }
+  // Stores the identity and, in the root, the slot map. A single group needs neither.
+  void InitializeStore();
 
   struct Snapshot {
     std::shared_ptr<const MemoryKeyValueStore> store;
@@ -60,12 +69,14 @@ class MetaServer final : public Process, private ReplicatedStore {
   Task<absl::StatusOr<bool>> FreezeIfLost(const proto::HistoryMark& mark) override;
   void NoteWitnessedMark(const proto::HistoryMark& /*mark*/) override {}
   std::optional<WriterInfo> GetWriter() const override {
-    return WriterInfo{
-        .name = world_.config.metas.front().name, .term = crash_count(), .is_local = true};
+    return WriterInfo{.name = voters_.front().name, .term = crash_count(), .is_local = true};
   }
   bool IsReady() const override { return true; }
 
   World& world_;
+  const GroupId group_;
+  const std::vector<ProcessConfig> voters_;
+  bool has_rolled_back_ = false;
   // Each transaction that writes makes a new one.
   std::shared_ptr<MemoryKeyValueStore> store_ = std::make_shared<MemoryKeyValueStore>();
   uint64_t index_ = 0;  // Of the last transaction that wrote.

@@ -31,9 +31,9 @@ proto::RegisterNodeRequest Node::MakeRegistration() const {
   proto::FoundDisk& disk = *request.add_disks();
   disk.set_path("/disk");
   disk.set_disk_id(disk_id_.ToBytes());
-  if (const auto record = world_.meta->state().GetNode(id_); record.ok()) {
+  if (const auto record = world_.root().state().GetNode(id_); record.ok()) {
     disk.set_cluster_id(
-        world_.meta->state().Get<proto::ClusterRecord>(metadata::kClusterKey).cluster_id());
+        world_.root().state().Get<proto::ClusterRecord>(metadata::kClusterKey).cluster_id());
     disk.set_node_id(id_);
     disk.set_incarnation(record->incarnation());
   }
@@ -62,13 +62,15 @@ void Node::OnCrash() {
 }
 
 Task<absl::Status> Node::Run() {
-  MetaClient meta(executor(), nullptr, world_.config);
+  MetaGroups meta(executor(), nullptr, world_.config);
   meta_ = &meta;
-  meta.ResumeFromMark(stored_mark_, [] {});
+  meta.root().ResumeFromMark(stored_mark_, [] {});
   heartbeats_.emplace();
   while (incarnation_ == 0) {
     const auto response = co_await meta.Call(MakeRegistration());
-    if (response.ok()) incarnation_ = response->node().incarnation();
+    if (!response.ok()) continue;
+    incarnation_ = response->node().incarnation();
+    disk_generation_ = response->node().disks(0).generation();
   }
   std::deque<RpcServer> servers;
   for (const int offset : {0, kArchivalPortOffset, kRepairPortOffset}) {
@@ -80,7 +82,8 @@ Task<absl::Status> Node::Run() {
   }
   Spawn(SendHeartbeats());
   Spawn(RenewLeases());
-  co_await ReconcileForever();
+  for (GroupId group = 1; group < world_.group_count; ++group) Spawn(ReconcileForever(group));
+  co_await ReconcileForever(kRootGroup);
   co_return absl::OkStatus();
 }
 
@@ -111,7 +114,7 @@ Task<void> Node::SendHeartbeats() {
       last_heartbeat_time_ = sent_at;
       heartbeats_->RecordAnswer(now(), GetUnixMilliseconds());
       latest_epoch_ = response->archiver().epoch();
-      stored_mark_ = meta_->known_mark();
+      stored_mark_ = meta_->root().known_mark();
     }
     if (response.ok() && response->archiver().epoch() != 0) {
       leader_address_ = {.port = static_cast<uint16_t>(response->archiver().port())};
@@ -151,9 +154,9 @@ Task<void> Node::RenewLeases() {
   }
 }
 
-Task<void> Node::ReconcileForever() {
+Task<void> Node::ReconcileForever(GroupId group) {
   for (bool is_first_pass = true;;) {
-    const absl::Status status = co_await Reconcile(/*checks_lengths=*/is_first_pass);
+    const absl::Status status = co_await Reconcile(group, /*checks_lengths=*/is_first_pass);
     is_first_pass &= !status.ok();
     if (absl::IsFailedPrecondition(status)) {
       // A delayed registration of an earlier process has overtaken this one's.
@@ -163,16 +166,21 @@ Task<void> Node::ReconcileForever() {
   }
 }
 
-Task<absl::Status> Node::Reconcile(bool checks_lengths) {
+Task<absl::Status> Node::Reconcile(GroupId group, bool checks_lengths) {
+  MetaClient& meta = meta_->group(group);
   std::set<std::string> unknown_ids;
-  for (const auto& [copy_id, file] : disk_.files()) unknown_ids.insert(copy_id);
+  for (const auto& [copy_id, file] : disk_.files()) {
+    if (GetOwnerGroup(copy_id) == group) unknown_ids.insert(copy_id);
+  }
   proto::ListNodeCopiesRequest listing;
   listing.set_node_id(id_);
-  CO_ASSIGN_OR_RETURN(const auto index, co_await meta_->Call(listing));
+  CO_ASSIGN_OR_RETURN(const auto index, co_await meta.Call(listing));
   proto::ReconcileNodeRequest request;
   request.set_node_id(id_);
   request.set_incarnation(incarnation_);
+  request.set_owner_group_id(group);
   request.set_finished(true);
+  request.add_compared_disks()->set_generation(disk_generation_);
   for (const proto::CopyRecord& copy : index.copies()) {
     unknown_ids.erase(copy.copy_id());
     if (copy.state() == proto::COPY_PENDING) {
@@ -187,7 +195,7 @@ Task<absl::Status> Node::Reconcile(bool checks_lengths) {
       request.add_missing_copy_ids(copy.copy_id());
     }
   }
-  CO_RETURN_IF_ERROR((co_await meta_->Call(request)).status());
+  CO_RETURN_IF_ERROR((co_await meta.Call(request)).status());
   if (unknown_ids.empty()) co_return absl::OkStatus();
   proto::AdoptFilesRequest adoption;
   adoption.mutable_copy_ids()->Add(unknown_ids.begin(), unknown_ids.end());
@@ -195,8 +203,9 @@ Task<absl::Status> Node::Reconcile(bool checks_lengths) {
   request.Clear();
   request.set_node_id(id_);
   request.set_incarnation(incarnation_);
+  request.set_owner_group_id(group);
   *request.mutable_unknown_copy_ids() = adoption.copy_ids();
-  co_return (co_await meta_->Call(request)).status();
+  co_return (co_await meta.Call(request)).status();
 }
 
 Task<absl::Status> Node::StoreCopy(proto::OutputCopy output, std::string payload) {

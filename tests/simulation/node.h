@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "node/heartbeat_history.h"
 #include "pacing/grant_holder.h"
 #include "proto/meta.pb.h"
@@ -65,8 +65,8 @@ class Node final : public Process {
   void RegisterHandlers(RpcServer& server, TrafficClass traffic_class);
   Task<void> SendHeartbeats();
   Task<void> RenewLeases();
-  Task<void> ReconcileForever();
-  Task<absl::Status> Reconcile(bool checks_lengths);
+  Task<void> ReconcileForever(GroupId group);
+  Task<absl::Status> Reconcile(GroupId group, bool checks_lengths);
 
   // The service of proto/node.proto.
   Task<absl::StatusOr<proto::AppendPieceResponse>> AppendPiece(proto::AppendPieceRequest request,
@@ -89,6 +89,9 @@ class Node final : public Process {
   Task<absl::StatusOr<proto::CancelTasksResponse>> CancelTasks(proto::CancelTasksRequest request);
   Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(proto::ShortenCopyRequest request);
 
+  // Adds the files of `request` that `group` owns to `response`.
+  Task<absl::Status> OfferFiles(GroupId group, const proto::AdoptFilesRequest& request,
+                                proto::AdoptFilesResponse& response);
   Task<void> SyncCopy(std::string copy_id);
   Task<absl::Status> StoreCopy(proto::OutputCopy output, std::string payload);
   bool KeepsFile(const std::string& copy_id, const proto::DeleteCondition& condition);
@@ -117,10 +120,11 @@ class Node final : public Process {
   proto::HistoryMark stored_mark_;
   // Lost in a crash.
   uint64_t incarnation_ = 0;
+  uint32_t disk_generation_ = 0;
   uint64_t latest_epoch_ = 0;
   std::optional<HeartbeatHistory> heartbeats_;
   TimePoint last_heartbeat_time_;
-  MetaClient* meta_ = nullptr;
+  MetaGroups* meta_ = nullptr;
   std::optional<Address> leader_address_;
   std::set<std::string> open_copy_ids_;
   GrantHolder grants_;

@@ -30,9 +30,10 @@ bool Node::KeepsFile(const std::string& copy_id, const proto::DeleteCondition& c
   if (file == disk_.files().end() || world_.bug == PlantedBug::kIgnoreDeleteConditions) {
     return false;
   }
-  const int64_t contact_start_unix_ms = world_.bug == PlantedBug::kIgnoreHeartbeatGaps
-                                            ? 0
-                                            : heartbeats_->GetContactStartUnixMs(now());
+  int64_t contact_start_unix_ms = GetOwnerGroup(copy_id) == kRootGroup
+                                      ? heartbeats_->GetContactStartUnixMs(now())
+                                      : HeartbeatHistory::kNoContact;
+  if (world_.bug == PlantedBug::kIgnoreHeartbeatGaps) contact_start_unix_ms = 0;
   return !metadata::IsTombstoneCertain(condition, contact_start_unix_ms,
                                        file->second.payload.size());
 }
@@ -97,13 +98,22 @@ Task<absl::StatusOr<proto::WritePieceResponse>> Node::WritePiece(proto::WritePie
 
 Task<absl::StatusOr<proto::AdoptFilesResponse>> Node::AdoptFiles(proto::AdoptFilesRequest request) {
   proto::AdoptFilesResponse response;
+  for (GroupId group = 0; group < world_.group_count; ++group) {
+    CO_RETURN_IF_ERROR(co_await OfferFiles(group, request, response));
+  }
+  co_return response;
+}
+
+Task<absl::Status> Node::OfferFiles(GroupId group, const proto::AdoptFilesRequest& request,
+                                    proto::AdoptFilesResponse& response) {
+  MetaClient& meta = meta_->group(group);
   proto::OfferFilesRequest offer;
   offer.set_node_id(id_);
   offer.set_incarnation(incarnation_);
   const proto::OfferFilesRequest empty_offer = offer;
   std::map<std::string, proto::BlockOrigin> origins;  // By copy ID.
   for (const std::string& copy_id : request.copy_ids()) {
-    if (!disk_.files().contains(copy_id)) continue;
+    if (GetOwnerGroup(copy_id) != group || !disk_.files().contains(copy_id)) continue;
     disk_.SyncFile(copy_id);
     const Disk::File& file = disk_.files().at(copy_id);
     if (const auto origin = ReadTrailer<proto::BlockOrigin>(TrailerKind::kOrigin, file)) {
@@ -122,8 +132,8 @@ Task<absl::StatusOr<proto::AdoptFilesResponse>> Node::AdoptFiles(proto::AdoptFil
       *entry.mutable_manifest() = *manifest;
     }
   }
-  if (offer.files().empty()) co_return response;
-  CO_ASSIGN_OR_RETURN(const auto answer, co_await meta_->Call(std::move(offer)));
+  if (offer.files().empty()) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const auto answer, co_await meta.Call(std::move(offer)));
   for (proto::VerifiedCopy file : answer.needed_files()) {
     const std::optional<std::string> payload = ReadCopy(file.copy_id(), file.length());
     if (!payload) continue;
@@ -132,11 +142,11 @@ Task<absl::StatusOr<proto::AdoptFilesResponse>> Node::AdoptFiles(proto::AdoptFil
     offer = empty_offer;
     if (origins.contains(file.copy_id())) (*offer.mutable_origins())[0] = origins[file.copy_id()];
     *offer.add_files() = std::move(file);
-    CO_ASSIGN_OR_RETURN(const auto result, co_await meta_->Call(std::move(offer)));
+    CO_ASSIGN_OR_RETURN(const auto result, co_await meta.Call(std::move(offer)));
     if (result.adopted_count() > 0) world_.Count("file_adopted");
     response.set_adopted_count(response.adopted_count() + result.adopted_count());
   }
-  co_return response;
+  co_return absl::OkStatus();
 }
 
 }  // namespace stripeline::simulation

@@ -25,14 +25,15 @@ constexpr Duration kLastCheckDelay = 10s;
 }  // namespace
 
 bool Operator::has_recovery_work() const {
+  const auto is_frozen = [](const auto& meta) { return meta->state().AreDeletesFrozen(); };
   return world_.has_rollbacks &&
-         (!has_checked_after_faults_ || world_.meta->state().AreDeletesFrozen());
+         (!has_checked_after_faults_ || std::ranges::any_of(world_.metas, is_frozen));
 }
 
 void Operator::OnStart() {
   Spawn(StartJobsForever());
   if (!world_.has_rollbacks) return;
-  Spawn(ExpireUploadsForever());
+  for (const auto& meta : world_.metas) Spawn(ExpireUploadsForever(*meta));
   Spawn(RecoverForever());
 }
 
@@ -47,12 +48,11 @@ Task<void> Operator::StartJobsForever() {
 }
 
 // The product's gateways do this.
-Task<void> Operator::ExpireUploadsForever() {
+Task<void> Operator::ExpireUploadsForever(MetaServer& meta) {
   for (;; co_await Sleep(1s)) {
-    if (!world_.meta->is_up()) continue;
+    if (!meta.is_up()) continue;
     const int64_t cutoff_unix_ms = GetUnixMilliseconds() - ToMilliseconds(kUploadExpiry);
-    for (const auto& upload :
-         world_.meta->state().List<proto::UploadRecord>(MakeKey(Table::kUpload))) {
+    for (const auto& upload : meta.state().List<proto::UploadRecord>(MakeKey(Table::kUpload))) {
       if (upload.created_at_unix_ms() >= cutoff_unix_ms) continue;
       proto::AbortUploadRequest request;
       request.set_bucket(kBucket);
@@ -61,7 +61,7 @@ Task<void> Operator::ExpireUploadsForever() {
       if (world_.bug != PlantedBug::kExpireAsClientAbort) {
         request.set_if_idle_since_unix_ms(cutoff_unix_ms);
       }
-      if (world_.meta->RunRequest(request)->outcome() != proto::OBJECT_OK) continue;
+      if (meta.RunRequest(request)->outcome() != proto::OBJECT_OK) continue;
       world_.Count("upload_expired");
       world_.loss_invariant->RecordExpiry(EncodeHex(upload.upload_id()));
     }
@@ -71,29 +71,33 @@ Task<void> Operator::ExpireUploadsForever() {
 Task<void> Operator::RecoverForever() {
   while (true) {
     co_await SleepBetween(200ms, 3s);
-    if (!world_.meta->is_up()) continue;
-    if (metadata::IsPolicySuspended(world_.meta->state())) {
-      STRIPELINE_CHECK(world_.meta->RunRequest(proto::ConfirmPolicyRequest()).ok());
+    if (!world_.root().is_up()) continue;
+    if (metadata::IsPolicySuspended(world_.root().state())) {
+      STRIPELINE_CHECK(world_.root().RunRequest(proto::ConfirmPolicyRequest()).ok());
     }
     // A routine check must precede the end of the quarantine, in case a rollback went unnoticed.
     const bool is_after_faults = timeline().now() >= world_.fault_end_time + kLastCheckDelay;
-    if (!world_.meta->state().AreDeletesFrozen() && (!is_after_faults || has_checked_after_faults_))
+    if (!world_.root().state().AreDeletesFrozen() &&
+        (!is_after_faults || has_checked_after_faults_))
       continue;
-    if (is_after_faults) DeleteRevivedObjects();
+    for (const auto& meta : world_.metas) {
+      if (is_after_faults) DeleteRevivedObjects(*meta);
+    }
     if (co_await RunFsck() && is_after_faults) has_checked_after_faults_ = true;
   }
 }
 
-void Operator::DeleteRevivedObjects() {
+void Operator::DeleteRevivedObjects(MetaServer& meta) {
   proto::DeleteObjectsRequest request;
   request.set_bucket(kBucket);
-  world_.meta->store().ScanPrefix(
-      MakeKey(Table::kObject), [&](std::string_view key, std::string_view value) {
-        const proto::ObjectRecord object = metadata::DecodeObject(key, value);
-        if (world_.loss_invariant->MayBeUnreadable(object.etag())) request.add_keys(object.key());
-        return true;
-      });
-  if (!request.keys().empty()) STRIPELINE_CHECK(world_.meta->RunRequest(request).ok());
+  meta.store().ScanPrefix(metadata::MakeObjectKey(kBucket, ""),
+                          [&](std::string_view key, std::string_view value) {
+                            const proto::ObjectRecord object = metadata::DecodeObject(key, value);
+                            if (world_.loss_invariant->MayBeUnreadable(object.etag()))
+                              request.add_keys(object.key());
+                            return true;
+                          });
+  if (!request.keys().empty()) STRIPELINE_CHECK(meta.RunRequest(request).ok());
 }
 
 Task<bool> Operator::RunFsck() {
@@ -107,7 +111,7 @@ Task<bool> Operator::RunFsck() {
                       .options = {.force_unfreeze = true,
                                   .max_pieces_per_rack = world_.config.max_pieces_per_rack,
                                   .placement = *GetPlacementOptions(world_.config)}};
-  const bool was_frozen = world_.meta->state().AreDeletesFrozen();
+  const bool was_frozen = world_.root().state().AreDeletesFrozen();
   // The routine check after the faults is a full one.
   if (was_frozen && timeline().DrawChance(0.7)) context.options.scope = FsckScope::kChanges;
   const absl::Status status = co_await stripeline::RunFsck(context, world_.config);

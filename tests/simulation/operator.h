@@ -16,9 +16,9 @@ class Operator final : public Process {
  private:
   void OnStart() override;
   Task<void> StartJobsForever();
-  Task<void> ExpireUploadsForever();
+  Task<void> ExpireUploadsForever(MetaServer& meta);
   Task<void> RecoverForever();
-  void DeleteRevivedObjects();
+  void DeleteRevivedObjects(MetaServer& meta);
   // Returns whether the check found no unreadable object and left deletes unfrozen.
   Task<bool> RunFsck();
 

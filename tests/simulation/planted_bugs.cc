@@ -41,8 +41,10 @@ void ApplyToCommit(World& world, proto::StripeCommit& stripe) {
     DeleteCopy(world, parity.node_id(), parity.copy_id());
   }
   if (world.bug == PlantedBug::kDeleteSparesBeforeCommit) {
-    const auto block =
-        world.meta->state().FindBlock(stripe.pieces(0).block_id()).value_or(proto::BlockRecord());
+    const auto block = world.GetIdOwner(stripe.stripe_id())
+                           .state()
+                           .FindBlock(stripe.pieces(0).block_id())
+                           .value_or(proto::BlockRecord());
     for (const proto::BlockCopy& copy : block.copies()) {
       if (copy.copy_id() != stripe.pieces(0).copy_id())
         DeleteCopy(world, copy.node_id(), copy.copy_id());
@@ -77,11 +79,19 @@ void ApplyPlantedBug(World& world, proto::MetaRequest& request) {
         attempt_id = RawId::Generate().ToBytes();
     });
   }
+  if (world.bug == PlantedBug::kRemoveIntentWithoutAbort) {
+    EditBody<proto::AbortWriteRequest>(request, [](auto& body) {
+      body.set_write_id(WriteId::Generate(GetOwnerGroup(body.write_id())).ToBytes());
+    });
+  }
+  if (world.bug == PlantedBug::kListRootOnly && request.group_id() != kRootGroup) {
+    EditBody<proto::ListObjectsRequest>(request, [](auto& body) { body.set_max_keys(0); });
+  }
   if (world.bug == PlantedBug::kTakeOverUnexpiredLease &&
       world.lease_invariants->GetLeadershipAge() > kLeadershipDuration / 2) {
     EditBody<proto::AcquireLeaseRequest>(request, [&](auto& body) {
       body.set_expired_revision(
-          world.meta->state().Get<proto::LeaseRecord>(metadata::kLeaseKey).revision());
+          world.root().state().Get<proto::LeaseRecord>(metadata::kLeaseKey).revision());
     });
   }
   EditBody<proto::CommitStripesRequest>(request, [&](auto& body) {
@@ -91,6 +101,10 @@ void ApplyPlantedBug(World& world, proto::MetaRequest& request) {
 
 void ApplyPlantedBug(World& world, const proto::MetaRequest& request,
                      proto::MetaResponse& response) {
+  if (world.bug == PlantedBug::kSkipEmptinessCheck &&
+      HasMethod<proto::CheckBucketEmptyRequest>(request)) {
+    response.clear_body();
+  }
   if (world.bug != PlantedBug::kLeadAfterDeposition ||
       !HasMethod<proto::AcquireLeaseRequest>(request)) {
     return;

@@ -37,21 +37,49 @@ void EraseMarks(World& world, bool keeps_one_mark) {
   for (const auto& gateway : world.gateways) CrashFor(world, *gateway);
 }
 
-void RollBack(World& world, const MetaServer::Snapshot& snapshot, RollbackKind kind) {
+// Of the groups that go back in time together.
+using Snapshots = std::map<GroupId, MetaServer::Snapshot>;
+
+// Returns the current state of the same groups.
+Snapshots RenewSnapshots(const World& world, Snapshots snapshots) {
+  for (auto& [group, snapshot] : snapshots) snapshot = world.metas[group]->GetSnapshot();
+  return snapshots;
+}
+
+// Takes one group or, as a snapshot of a whole site does, all of them.
+Snapshots DrawSnapshots(World& world) {
+  Snapshots snapshots;
+  if (world.group_count > 1 && world.timeline.DrawChance(0.75)) {
+    snapshots[world.timeline.random().DrawIndex(world.group_count)];
+    world.Count(snapshots.contains(kRootGroup) ? "rollback_of_root" : "rollback_outside_root");
+  } else {
+    for (const auto& meta : world.metas) snapshots[meta->group()];
+    world.Count("rollback_of_all_groups");
+  }
+  return RenewSnapshots(world, std::move(snapshots));
+}
+
+void RollBack(World& world, const Snapshots& snapshots, RollbackKind kind) {
   if (!world.first_rollback_time) world.first_rollback_time = world.timeline.now();
-  world.meta->RollBack(snapshot, kind, kDowntime);
-  const bool is_detected = kind == RollbackKind::kRestore || world.timeline.DrawChance(0.4);
-  world.loss_invariant->RecordRollback(world.meta->state(), is_detected);
-  if (is_detected) {
-    world.Count(kind == RollbackKind::kRestore ? "restore" : "rollback_with_marks");
+  for (const auto& [group, snapshot] : snapshots)
+    world.metas[group]->RollBack(snapshot, kind, kDowntime);
+  const bool is_restore = kind == RollbackKind::kRestore;
+  const bool keeps_marks = is_restore || world.timeline.DrawChance(0.4);
+  for (const auto& [group, snapshot] : snapshots) {
+    // The nodes' heartbeats carry only the root's mark.
+    const bool is_detected = is_restore || (keeps_marks && group == kRootGroup);
+    world.loss_invariant->RecordRollback(*world.metas[group], is_detected);
+  }
+  if (keeps_marks) {
+    world.Count(is_restore ? "restore" : "rollback_with_marks");
   } else {
     world.Count("rollback_without_marks");
     EraseMarks(world, /*keeps_one_mark=*/world.timeline.DrawChance(0.25));
   }
 }
 
-void StartRollbacks(World& world, const MetaServer::Snapshot& snapshot) {
-  const MetaServer::Snapshot latest = world.meta->GetSnapshot();
+void StartRollbacks(World& world, const Snapshots& snapshot) {
+  const Snapshots latest = RenewSnapshots(world, snapshot);
   RollBack(world, snapshot, static_cast<RollbackKind>(world.timeline.random().DrawIndex(3)));
   if (!world.timeline.DrawChance(0.4)) return;
   const bool is_later = world.timeline.DrawChance(0.7);
@@ -73,7 +101,7 @@ void ScheduleRollbacks(World& world) {
     const Duration delay =
         world.timeline.DrawDuration({}, world.timeline.DrawChance(0.3) ? 1s : 10s);
     world.timeline.Schedule(
-        delay, [&world, snapshot = world.meta->GetSnapshot()] { StartRollbacks(world, snapshot); });
+        delay, [&world, snapshot = DrawSnapshots(world)] { StartRollbacks(world, snapshot); });
   });
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/units.h"
+#include "metadata/slots.h"
 #include "net/rpc_status.h"
 #include "proto/archiver.pb.h"
 #include "tests/simulation/archiver.h"
@@ -14,6 +15,7 @@
 #include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
+#include "tests/simulation/namespace_invariants.h"
 #include "tests/simulation/node.h"
 #include "tests/simulation/operator.h"
 #include "tests/simulation/rollbacks.h"
@@ -50,7 +52,7 @@ Topology DrawTopology(SeededRandom& random) {
   return *BuildTopology({fast, slow});
 }
 
-ClusterConfig DrawConfig(const Topology& topology, SeededRandom& random) {
+ClusterConfig DrawConfig(const Topology& topology, GroupId group_count, SeededRandom& random) {
   constexpr std::array kPlacements = {"three-rack", "two-rack", "copyset", "any-node"};
   std::string text = absl::StrFormat(R"(
       cluster = {placement = "%s", pack_objects = %s, max_block_size = "32KiB"}
@@ -75,8 +77,10 @@ ClusterConfig DrawConfig(const Topology& topology, SeededRandom& random) {
     absl::StrAppendFormat(&text, "rack = '%s'\nlink = '%gMbit/s'\n", topology.rack(node.rack).name,
                           node.link_rate / kBytesPerMegabit);
   }
-  for (int index = 0; index < kMetaVoterCount; ++index)
+  for (GroupId index = 0; index < group_count * kMetaVoterCount; ++index) {
     add_process("metas", absl::StrCat("meta", index));
+    absl::StrAppend(&text, "group = ", index / kMetaVoterCount, "\n");
+  }
   for (int index = 0; index < kArchiverCount; ++index)
     add_process("archivers", absl::StrCat("archiver", index));
   for (int index = 0; index < kGatewayCount; ++index)
@@ -85,7 +89,9 @@ ClusterConfig DrawConfig(const Topology& topology, SeededRandom& random) {
 }
 
 std::vector<Process*> ListProcesses(const World& world) {
-  std::vector<Process*> processes = {world.meta.get(), world.cluster_operator.get()};
+  std::vector<Process*> processes;
+  for (const auto& meta : world.metas) processes.push_back(meta.get());
+  processes.push_back(world.cluster_operator.get());
   for (const auto& node : world.nodes) processes.push_back(node.get());
   for (const auto& archiver : world.archivers) processes.push_back(archiver.get());
   for (const auto& gateway : world.gateways) processes.push_back(gateway.get());
@@ -109,12 +115,15 @@ void RecordCall(World& world, const google::protobuf::Message& request,
 }
 
 void StartCluster(World& world) {
+  if (world.group_count > 1) {
+    for (const auto& meta : world.metas) meta->InitializeStore();
+  }
   // Registering in order gives each node its index as its ID.
   for (const auto& node : world.nodes)
-    STRIPELINE_CHECK(world.meta->RunRequest(node->MakeRegistration()).ok());
+    STRIPELINE_CHECK(world.root().RunRequest(node->MakeRegistration()).ok());
   proto::CreateBucketRequest bucket;
   bucket.set_bucket(kBucket);
-  STRIPELINE_CHECK(world.meta->RunRequest(bucket).ok());
+  STRIPELINE_CHECK(world.root().RunRequest(bucket).ok());
   GetNetwork().on_call_end = std::bind_front(RecordCall, std::ref(world));
   for (Process* process : ListProcesses(world)) process->Restart();
 }
@@ -147,20 +156,24 @@ void ReadAllObjects(World& world) {
 }  // namespace
 
 World::World(uint64_t seed, const ScheduleOptions& options)
-    : bug(options.bug),
+    : group_count(options.group_count),
+      bug(options.bug),
       has_rollbacks(options.has_rollbacks),
       quarantine_duration(has_rollbacks ? kRollbackQuarantine : kShortQuarantine),
       timeline(seed),
       topology(DrawTopology(timeline.random())),
-      config(DrawConfig(topology, timeline.random())),
+      config(DrawConfig(topology, group_count, timeline.random())),
       fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase) +
                      (has_rollbacks ? kRollbackPhase : 0s)),
       invariants(std::make_unique<Invariants>(*this)),
       lease_invariants(std::make_unique<LeaseInvariants>(*this)),
       loss_invariant(std::make_unique<LossInvariant>(*this)),
-      meta(std::make_unique<MetaServer>(*this)),
+      namespace_invariants(std::make_unique<NamespaceInvariants>(*this)),
       cluster_operator(std::make_unique<Operator>(*this)) {
   instance = this;
+  for (GroupId group = 0; group < group_count; ++group) {
+    metas.push_back(std::make_unique<MetaServer>(*this, group));
+  }
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     nodes.push_back(std::make_unique<Node>(*this, node));
   }
@@ -175,6 +188,11 @@ World::World(uint64_t seed, const ScheduleOptions& options)
 World::~World() = default;
 
 World& World::GetInstance() { return *instance; }
+
+MetaServer& World::GetKeyOwner(std::string_view bucket, std::string_view key) const {
+  static const proto::SlotMap kSlotMap = MakeEvenSlotMap(group_count);
+  return *metas[GetSlotGroup(kSlotMap, GetKeySlot(bucket, key))];
+}
 
 Task<void> World::FailOnReturn(Task<absl::Status> task) {
   const absl::Status status = co_await std::move(task);
@@ -197,9 +215,12 @@ Outcome RunSchedule(uint64_t seed, const ScheduleOptions& options) {
   if (world.has_rollbacks) ScheduleRollbacks(world);
   RunUntilConverged(world);
   ReadAllObjects(world);
-  const std::string inconsistency =
-      metadata::ConsistencyChecker(world.meta->store()).FindInconsistency();
-  if (!inconsistency.empty()) world.Fail("inconsistent metadata: " + inconsistency);
+  for (const auto& meta : world.metas) {
+    const std::string inconsistency =
+        metadata::ConsistencyChecker(meta->store()).FindInconsistency();
+    if (!inconsistency.empty()) world.Fail("inconsistent metadata: " + inconsistency);
+  }
+  world.namespace_invariants->CheckObjectsHaveBucket();
   world.outcome.trace_hash = world.timeline.trace_hash();
   world.outcome.event_counts["simulated_s"] =
       static_cast<uint64_t>(ToSeconds(world.timeline.now().time_since_epoch()));

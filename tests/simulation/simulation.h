@@ -4,7 +4,7 @@
 //
 // The product's archiver role, its metadata service, fsck and the storage side of its gateway run
 // unchanged, on this directory's clocks, timers and RPC transport. Nodes and their disks are
-// simulated. The replicated log is one linearizable store that can be unreachable, leave
+// simulated. Each replicated log is one linearizable store that can be unreachable, leave
 // outcomes unknown and go back in time; models/ checks its inside.
 
 #include <cstdint>
@@ -33,10 +33,15 @@ enum class PlantedBug : uint8_t {
   kIgnoreDeleteConditions,
   kIgnoreHeartbeatGaps,  // A node claims that it would have noticed any rollback.
   kExpireAsClientAbort,  // Takes the expiry of an upload to be as certain as its client's abort.
+  // These need several groups.
+  kRemoveIntentWithoutAbort,  // A writer does not end the copies whose intents it removes.
+  kSkipEmptinessCheck,        // A bucket's deletion relies on the listing before it was closed.
+  kListRootOnly,
 };
 
 struct ScheduleOptions {
   bool has_rollbacks = false;  // The metadata is restored from a backup, or rolled back.
+  uint32_t group_count = 1;    // Of the metadata.
   PlantedBug bug = PlantedBug::kNone;
 };
 

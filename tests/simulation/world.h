@@ -20,6 +20,7 @@ class Invariants;
 class LeaseInvariants;
 class LossInvariant;
 class MetaServer;
+class NamespaceInvariants;
 class Node;
 class Operator;
 
@@ -37,6 +38,11 @@ struct World {
   // For the main task of a process.
   static Task<void> FailOnReturn(Task<absl::Status> task);
 
+  MetaServer& root() const { return *metas[kRootGroup]; }
+  MetaServer& GetIdOwner(std::string_view id) const { return *metas.at(GetOwnerGroup(id)); }
+  MetaServer& GetKeyOwner(std::string_view bucket, std::string_view key) const;
+
+  const GroupId group_count;
   const PlantedBug bug;
   const bool has_rollbacks;
   const Duration quarantine_duration;
@@ -55,8 +61,9 @@ struct World {
   std::unique_ptr<Invariants> invariants;
   std::unique_ptr<LeaseInvariants> lease_invariants;
   std::unique_ptr<LossInvariant> loss_invariant;
-  std::unique_ptr<MetaServer> meta;
-  std::vector<std::unique_ptr<Node>> nodes;  // By NodeId.
+  std::unique_ptr<NamespaceInvariants> namespace_invariants;
+  std::vector<std::unique_ptr<MetaServer>> metas;  // By GroupId.
+  std::vector<std::unique_ptr<Node>> nodes;        // By NodeId.
   std::vector<std::unique_ptr<Archiver>> archivers;
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::unique_ptr<Operator> cluster_operator;

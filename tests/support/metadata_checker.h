@@ -259,10 +259,11 @@ class ConsistencyChecker {
           proto::SpaceCounters::GetReflection()->GetInt64(space, field) == counters_[field->name()],
           "wrong " + field->name());
     }
-    for (const auto& job : state_.List<proto::StoredJob>(MakeKey(Table::kJob))) {
-      const auto counters =
-          state_.Get<proto::JobCounters>(MakeKey(Table::kJobCounters, job.job_id()));
-      Expect(counters.unreclaimed_copy_count() == unreclaimed_counts_[job.job_id()],
+    const std::string jobs = MakeKey(Table::kJob);
+    for (const std::string& key : state_.ListKeys(jobs, GetPrefixEnd(jobs), SIZE_MAX)) {
+      const std::string job_id = GetTrailingId(key);
+      const auto counters = state_.Get<proto::JobCounters>(MakeKey(Table::kJobCounters, job_id));
+      Expect(counters.unreclaimed_copy_count() == unreclaimed_counts_[job_id],
              "wrong unreclaimed_copy_count");
     }
   }
