@@ -251,8 +251,9 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   };
   const bool is_upload = IsMethod<proto::CommitAppendsRequest>(request) ||
                          IsMethod<proto::CommitWriteRequest>(request);
-  // The first two scan the copy index.
+  // The first three are short requests that read thousands of records.
   const bool is_bulk = IsMethod<proto::ChangeDisksRequest>(request) ||
+                       IsMethod<proto::CollectGarbageRequest>(request) ||
                        IsMethod<proto::MigrateCopyDigestsRequest>(request) ||
                        (!is_upload && request.body().size() > kMaxShortTransactionBytes);
   TransactionFunction dry_run;

@@ -15,6 +15,9 @@ namespace {
 // a long list of holes.
 constexpr int kMaxReleasedExtents = 256;
 constexpr size_t kMaxWrittenBytes = kMiB;
+// Covers a delete of 1,000 small objects. The queue releases only one record in each commit, which
+// is slower than such deletes arrive.
+constexpr int kMaxImmediateRecordCount = 4;
 
 std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
   return record.block_ids().empty()
@@ -75,9 +78,9 @@ std::vector<proto::ReleaseRecord> SplitExtents(const Extents& extents,
 
 void ReleaseExtents(Transaction& state, const Extents& extents,
                     std::optional<int64_t> unconfirmed_since_unix_ms) {
-  bool is_first = true;
+  int record_count = 0;
   for (const proto::ReleaseRecord& record : SplitExtents(extents, unconfirmed_since_unix_ms)) {
-    if (std::exchange(is_first, false)) {
+    if (++record_count <= kMaxImmediateRecordCount) {
       Release(state, record);
     } else {
       state.Put(MakeReleaseKey(record), record);

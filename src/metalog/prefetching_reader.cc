@@ -59,13 +59,16 @@ PrefetchingReader::Prefetch PrefetchingReader::CreatePrefetch() const {
 
 std::optional<std::string> PrefetchingReader::Get(std::string_view key) const {
   if (prefetch_ == nullptr) return database_.Get(key);
-  const auto value = prefetch_->values_.find(ToAbsl(key));
-  bool is_current = value != prefetch_->values_.end();
-  for (const AppliedEntry* entry = prefetch_->next_entry_.get(); is_current && entry != nullptr;
+  const std::optional<std::string>* latest = nullptr;
+  const auto search = [&](const WriteSet& values) {
+    if (const auto value = values.find(ToAbsl(key)); value != values.end()) latest = &value->second;
+  };
+  search(prefetch_->values_);
+  for (const AppliedEntry* entry = prefetch_->next_entry_.get(); entry != nullptr;
        entry = entry->next.get()) {
-    is_current = !entry->writes.contains(ToAbsl(key));
+    search(entry->writes);
   }
-  return is_current ? value->second : database_.Get(key);
+  return latest != nullptr ? *latest : database_.Get(key);
 }
 
 }  // namespace stripeline::metalog

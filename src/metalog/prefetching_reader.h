@@ -11,7 +11,7 @@
 namespace stripeline::metalog {
 
 // The writer's view of its database. It answers a transaction's point reads from what a dry run has
-// read on another thread, unless an entry has changed the key since. See journal/archiver-scale.md.
+// read on another thread, or from the entries applied since. See journal/archiver-scale.md.
 //
 // Used from one event loop.
 class PrefetchingReader final : public KeyValueReader {
