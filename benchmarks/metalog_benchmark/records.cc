@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "metadata/keys.h"
 #include "metadata/object_codec.h"
+#include "metadata/reader.h"
 #include "metalog/data_directory.h"
 #include "net/process_lock.h"
 #include "packing/frame.h"
@@ -194,6 +195,14 @@ absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
     return Entry(MakeKey(Table::kBlock, block.block_id()), block.SerializeAsString());
   }));
   RETURN_IF_ERROR(LoadBlockIndexes(*database, counts.block_count));
+  // The migration of the copy digests would follow those entries to blocks that do not exist.
+  RETURN_IF_ERROR(LoadTable(*database, 1, [&](uint64_t) {
+    std::string stored;
+    database->Get({}, metadata::kCursorKey, &stored).PermitUncheckedError();
+    auto cursors = metadata::ParseRecord<proto::CursorRecord>(stored);
+    cursors.mutable_copy_digests()->set_is_finished(true);
+    return Entry(metadata::kCursorKey, cursors.SerializeAsString());
+  }));
   return LoadTable(*database, counts.object_count, [&](uint64_t index) {
     proto::ObjectRecord object = MakeObjectRecord(index, counts);
     std::string key = metadata::MakeObjectKey(kBenchmarkBucket, object.key());
