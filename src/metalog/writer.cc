@@ -157,12 +157,6 @@ bool Writer::CanAppendBatch() const {
 
 bool Writer::CanAcceptTransaction(bool is_bulk) const {
   // During the encoding it would hold the event loop, and so delay the append that it can overlap.
-  static const uint64_t kLimit = atoi(getenv("BULK_KB") ?: "999999") * kKiB;
-  if (is_bulk) {
-    uint64_t bulk_bytes = open_batch_ != nullptr ? open_batch_->bulk_bytes : 0;
-    for (const auto& batch : sealed_batches_) bulk_bytes += batch->bulk_bytes;
-    if (bulk_bytes >= kLimit) return false;
-  }
   if (is_bulk && (is_encoding_ || sealed_batches_.size() > kMaxSealedBatchesForBulk)) return false;
   const uint64_t max_batch_bytes = is_bulk ? kBulkBatchBytes : kFullBatchBytes;
   return is_serving() && (open_batch_ == nullptr || (open_batch_->size_bytes < max_batch_bytes &&
@@ -180,9 +174,7 @@ Task<absl::Status> Writer::Execute(TransactionFunction function, TransactionOpti
     CO_RETURN_IF_ERROR(co_await WaitForCapacity(is_bulk, Clock::now() + kAdmissionTimeout));
   }
   reader_.SetPrefetch(prefetch ? &*prefetch : nullptr);
-  const uint64_t previous_bytes = open_batch_ != nullptr ? open_batch_->size_bytes : 0;
   const absl::Status result = RunTransaction(function);
-  if (is_bulk) open_batch_->bulk_bytes += open_batch_->size_bytes - previous_bytes;
   reader_.SetPrefetch(nullptr);
   prefetch.reset();
   const std::shared_ptr<Batch> batch = open_batch_;

@@ -59,7 +59,6 @@ class Writer {
  private:
   struct Batch {
     uint64_t size_bytes = 0;
-    uint64_t bulk_bytes = 0;
     Duration run_time{};
     uint64_t index = 0;  // The batch is complete when this entry is acknowledged.
     absl::Status status;
