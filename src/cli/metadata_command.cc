@@ -184,13 +184,15 @@ nlohmann::json DescribeBackup(const pb::BackupRecord& backup) {
   return {{"cluster_id", backup.cluster_id()},
           {"generation", backup.position().generation()},
           {"index", backup.position().index()},
-          {"size_bytes", size_bytes}};
+          {"size_bytes", size_bytes},
+          {"linked_bytes", backup.linked_bytes()}};
 }
 
 void PrintBackup(const pb::BackupRecord& backup, const std::string& summary) {
-  std::cout << absl::StrFormat("%s: cluster_id=%s position=%s size_bytes=%d\n", summary,
-                               backup.cluster_id(), metalog::FormatPosition(backup.position()),
-                               DescribeBackup(backup).at("size_bytes").get<uint64_t>());
+  std::cout << absl::StrFormat(
+      "%s: cluster_id=%s position=%s size_bytes=%d linked_bytes=%d\n", summary, backup.cluster_id(),
+      metalog::FormatPosition(backup.position()),
+      DescribeBackup(backup).at("size_bytes").get<uint64_t>(), backup.linked_bytes());
 }
 
 // A backup of several groups has one directory for each.
@@ -198,7 +200,12 @@ fs::path GetGroupDirectory(const fs::path& directory, GroupId group) {
   return directory / absl::StrCat("group", group);
 }
 
-Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory,
+fs::path FindGroupBackup(const fs::path& directory, GroupId group) {
+  const fs::path group_directory = GetGroupDirectory(directory, group);
+  return fs::exists(group_directory) ? group_directory : directory;
+}
+
+Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory, fs::path base,
                                 std::optional<GroupId> selected_group) {
   CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups,
                       SelectGroups(context.config, selected_group));
@@ -214,8 +221,8 @@ Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory,
   for (const GroupId group : groups) {
     const ClusterConfig config = context.config.SelectMetaGroup(group);
     const fs::path output = has_several ? GetGroupDirectory(directory, group) : directory;
-    const absl::StatusOr<pb::BackupRecord> backup =
-        co_await metalog::CreateBackup(config, client, output);
+    const absl::StatusOr<pb::BackupRecord> backup = co_await metalog::CreateBackup(
+        config, client, output, base.empty() ? base : FindGroupBackup(base, group));
     status.Update(AddGroupContext(backup.status(), context.config, group));
     if (!backup.ok()) continue;
     if (!context.is_json) PrintBackup(*backup, "Wrote " + output.string());
@@ -235,11 +242,9 @@ absl::Status RestoreBackup(const ClusterConfig& config, const std::string& direc
     return absl::NotFoundError("the configuration has no meta voter named \"" + name + "\"");
   }
   const GroupId group = process->group;
-  const fs::path group_directory = GetGroupDirectory(directory, group);
-  ASSIGN_OR_RETURN(
-      const pb::BackupRecord backup,
-      metalog::RestoreBackup(fs::exists(group_directory) ? group_directory : fs::path(directory),
-                             config.SelectMetaGroup(group), *process));
+  ASSIGN_OR_RETURN(const pb::BackupRecord backup,
+                   metalog::RestoreBackup(FindGroupBackup(directory, group),
+                                          config.SelectMetaGroup(group), *process));
   if (is_json) {
     PrintJson(DescribeBackup(backup));
   } else {
@@ -264,8 +269,10 @@ void DefineMetadata(CLI::App& root) {
   const auto directory = std::make_shared<std::string>();
   CLI::App* backup = group->add_subcommand("backup", "Copy the metadata of the running cluster");
   backup->add_option("--output", *directory, "A directory that does not exist yet")->required();
-  SetClientAction(*backup, [directory, selected_group](ClientContext& context) {
-    return CreateBackup(context, *directory, *selected_group);
+  const auto base = std::make_shared<std::string>();
+  backup->add_option("--base", *base, "An earlier backup, whose unchanged files become hard links");
+  SetClientAction(*backup, [directory, base, selected_group](ClientContext& context) {
+    return CreateBackup(context, *directory, *base, *selected_group);
   });
 
   const auto name = std::make_shared<std::string>();

@@ -259,12 +259,11 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   TransactionFunction dry_run;
   // The record of a random object is on the disk, which the event loop must not wait for.
   if (is_bulk || is_upload || IsMethod<proto::DeleteObjectsRequest>(request)) {
-    dry_run = [call](KeyValueTransaction& transaction) {
-      return metadata::RunTransaction(
-                 transaction,
-                 {.now_unix_ms = GetUnixMilliseconds(), .group_id = call->request.group_id()},
-                 call->request)
-          .status();
+    dry_run = [call, quarantine = environment_.quarantine_duration](KeyValueTransaction& state) {
+      const metadata::Environment environment{.now_unix_ms = GetUnixMilliseconds(),
+                                              .group_id = call->request.group_id(),
+                                              .quarantine_duration = quarantine};
+      return metadata::RunTransaction(state, environment, call->request).status();
     };
   }
   CO_RETURN_IF_ERROR(

@@ -164,7 +164,7 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
     released.MergeFrom(object.extents());
     state.Delete(MakeObjectKey(request.bucket(), key));
   }
-  ReleaseExtents(state, released);
+  ReleaseExtents(state, released, std::nullopt, objects.size());
   return response;
 }
 

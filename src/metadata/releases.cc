@@ -15,9 +15,6 @@ namespace {
 // a long list of holes.
 constexpr int kMaxReleasedExtents = 256;
 constexpr size_t kMaxWrittenBytes = kMiB;
-// Covers a delete of 1,000 small objects. The queue releases only one record in each commit, which
-// is slower than such deletes arrive.
-constexpr int kMaxImmediateRecordCount = 4;
 
 std::string MakeReleaseKey(const proto::ReleaseRecord& record) {
   return record.block_ids().empty()
@@ -77,10 +74,10 @@ std::vector<proto::ReleaseRecord> SplitExtents(const Extents& extents,
 }  // namespace
 
 void ReleaseExtents(Transaction& state, const Extents& extents,
-                    std::optional<int64_t> unconfirmed_since_unix_ms) {
-  int record_count = 0;
+                    std::optional<int64_t> unconfirmed_since_unix_ms, size_t object_count) {
+  size_t record_index = 0;
   for (const proto::ReleaseRecord& record : SplitExtents(extents, unconfirmed_since_unix_ms)) {
-    if (++record_count <= kMaxImmediateRecordCount) {
+    if (kMaxReleasedExtents * record_index++ < object_count) {
       Release(state, record);
     } else {
       state.Put(MakeReleaseKey(record), record);

@@ -69,6 +69,31 @@ def test_restore_after_losing_every_metadata_disk(cluster: Cluster, tmp_path: Pa
     verify_objects(s3, "media", objects)
 
 
+def test_incremental_backup_restores_without_its_base(cluster: Cluster, tmp_path: Path) -> None:
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket="media")
+    objects = upload_objects(s3, "media", [10_000] * 5)
+    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
+    backup = ("metadata", "backup", "--output")
+    assert cluster.run_json(*backup, first)["linked_bytes"] == 0
+    objects |= upload_objects(s3, "media", [10_000] * 5, prefix="later-")
+    report = cluster.run_json(*backup, second, "--base", first)
+    linked = [path for path in second.glob("*.sst") if path.stat().st_nlink == 2]
+    assert report["linked_bytes"] == sum(path.stat().st_size for path in linked) > 0
+    assert "not a complete" in cluster.run(*backup, third, "--base", tmp_path, check=False).stderr
+
+    # Another database may have a table of the same name and size.
+    for path in first.glob("*.sst"):
+        size_bytes = path.stat().st_size
+        path.unlink()
+        path.write_bytes(bytes(size_bytes))
+    assert cluster.run_json(*backup, third, "--base", first)["linked_bytes"] == 0
+
+    shutil.rmtree(first)
+    restore_metadata(cluster, second)
+    verify_objects(s3, "media", objects)
+
+
 def test_nodes_added_after_the_backup_rejoin_in_any_order(create_cluster, tmp_path: Path) -> None:
     cluster = create_cluster(rack_count=3, nodes_per_rack=1)
     cluster.run("metadata", "backup", "--output", tmp_path / "backup")
