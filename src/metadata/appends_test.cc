@@ -148,6 +148,20 @@ TEST_F(AppendsTest, RefusesOverlappingFramesAndFramesOfEarlierAppends) {
 
 TEST_F(AppendsTest, ManyFramesAreReleasedInBoundedSteps) {
   TestPackedBlock block = OpenBlock();
+  const std::vector<std::pair<std::string, std::string>> frames(800, {"key", "x"});
+  proto::CommitAppendsRequest request = block.Append(frames);
+  for (; request.writes_size() > 1; request.mutable_writes()->RemoveLast()) {
+    *request.mutable_writes(0)->add_frames() = request.writes().rbegin()->frames(0);
+  }
+  Call(request);
+  DeleteObject("key");
+  EXPECT_EQ(GetSpace().replicated_block_count(), 1);
+  CollectAllGarbage();
+  EXPECT_EQ(GetSpace().replicated_block_count(), 0);
+}
+
+TEST_F(AppendsTest, ADeleteOfManySmallObjectsReleasesThemAtOnce) {
+  TestPackedBlock block = OpenBlock();
   std::vector<std::pair<std::string, std::string>> objects;
   proto::DeleteObjectsRequest deletion;
   deletion.set_bucket(kBucket);
@@ -156,8 +170,6 @@ TEST_F(AppendsTest, ManyFramesAreReleasedInBoundedSteps) {
   }
   Call(block.Append(objects));
   Call(deletion);
-  EXPECT_EQ(GetSpace().replicated_block_count(), 1);
-  CollectAllGarbage();
   EXPECT_EQ(GetSpace().replicated_block_count(), 0);
 }
 

@@ -140,8 +140,8 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
     co_return MakeErrnoStatus("cannot chmod " + output_directory.string());
   }
   BlockingPool pool(kDownloadThreadCount);
-  auto database = co_await FetchVerifiedCheckpoint(client, address, output_directory,
-                                                   MetalogOptions(), pool, base_directory);
+  auto database = co_await FetchVerifiedCheckpoint(
+      client, address, output_directory, {.is_compaction_enabled = false}, pool, base_directory);
   if (absl::IsDataLoss(database.status()) && !base_directory.empty()) {
     co_return AddContext(database.status(), "the base may be damaged; back up without it");
   }

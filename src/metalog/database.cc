@@ -227,6 +227,7 @@ std::vector<rocksdb::ColumnFamilyDescriptor> MakeFamilies(const MetalogOptions& 
     family->soft_pending_compaction_bytes_limit = 0;
     family->hard_pending_compaction_bytes_limit = 0;
     family->max_write_buffer_number = kMemtableCount;
+    family->disable_auto_compactions = !options.is_compaction_enabled;
   }
   return {{rocksdb::kDefaultColumnFamilyName, state}, {kLogFamilyName, log}};
 }

@@ -21,6 +21,8 @@ struct MetalogOptions {
   bool require_all_voters = true;
   // How long a file that the metadata does not know stays on its disk. It covers a weekend.
   Duration quarantine_duration = 72h;
+  // Not a setting. False for a backup, whose tables must stay those of its source.
+  bool is_compaction_enabled = true;
   std::string etcd_program = "/usr/bin/etcd";
 };
 

@@ -73,24 +73,33 @@ def test_incremental_backup_restores_without_its_base(cluster: Cluster, tmp_path
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket="media")
     objects = upload_objects(s3, "media", [10_000] * 5)
-    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
     backup = ("metadata", "backup", "--output")
-    assert cluster.run_json(*backup, first)["linked_bytes"] == 0
-    objects |= upload_objects(s3, "media", [10_000] * 5, prefix="later-")
-    report = cluster.run_json(*backup, second, "--base", first)
-    linked = [path for path in second.glob("*.sst") if path.stat().st_nlink == 2]
-    assert report["linked_bytes"] == sum(path.stat().st_size for path in linked) > 0
-    assert "not a complete" in cluster.run(*backup, third, "--base", tmp_path, check=False).stderr
+    backups = [tmp_path / "0"]
+    assert cluster.run_json(*backup, backups[0])["linked_bytes"] == 0
+
+    def add_backup() -> int:
+        objects.update(upload_objects(s3, "media", [10_000], prefix=f"{len(backups)}-"))
+        backups.append(tmp_path / str(len(backups)))
+        return int(cluster.run_json(*backup, backups[-1], "--base", backups[-2])["linked_bytes"])
+
+    # One compaction can replace every table of so small a database.
+    linked_bytes = wait_until(add_backup, "a backup shares tables with its base")
+    base, latest = backups[-2:]
+    linked = [path for path in latest.glob("*.sst") if path.stat().st_nlink == 2]
+    assert linked_bytes == sum(path.stat().st_size for path in linked)
+    other = tmp_path / "other"
+    assert "not a complete" in cluster.run(*backup, other, "--base", tmp_path, check=False).stderr
 
     # Another database may have a table of the same name and size.
-    for path in first.glob("*.sst"):
+    for path in list(base.glob("*.sst")):
         size_bytes = path.stat().st_size
         path.unlink()
         path.write_bytes(bytes(size_bytes))
-    assert cluster.run_json(*backup, third, "--base", first)["linked_bytes"] == 0
+    assert cluster.run_json(*backup, other, "--base", base)["linked_bytes"] == 0
 
-    shutil.rmtree(first)
-    restore_metadata(cluster, second)
+    shutil.rmtree(base)
+    restore_metadata(cluster, latest)
+    cluster.start()
     verify_objects(s3, "media", objects)
 
 
