@@ -118,7 +118,6 @@ Task<absl::Status> Leader::Start() {
   Spawn(context_.executor, RunMaintenance({.options = maintenance,
                                            .executor = context_.executor,
                                            .groups = groups_,
-                                           .meta = meta_,
                                            .cluster = watcher_,
                                            .damage = *damage_,
                                            .rebalancing = rebalancing_,

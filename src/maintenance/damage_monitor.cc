@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/recovery.h"
+
 namespace stripeline {
 namespace {
 
@@ -49,6 +51,11 @@ void DamageMonitor::UpdateNodes() {
     changed_nodes_.resize(std::max<size_t>(changed_nodes_.size(), node + 1));
     changed_nodes_[node] = true;
     has_changed_nodes_.Set();
+  }
+  const uint32_t recovery_number = GetRecoveryNumber(cluster_.view().cluster());
+  if (std::exchange(recovery_number_, recovery_number).value_or(recovery_number) !=
+      recovery_number) {
+    for (DamageScanner& scanner : scanners_) scanner.RescanNodes();
   }
 }
 

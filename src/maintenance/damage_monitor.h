@@ -58,6 +58,7 @@ class DamageMonitor {
   TimePoint view_time_;              // Of the view that `assessor_` has.
   TimePoint change_time_;            // Of any node in `assessor_`.
   std::vector<bool> changed_nodes_;  // Since the latest reassessment began.
+  std::optional<uint32_t> recovery_number_;
   Event has_changed_nodes_;
   bool is_reassessing_ = false;
   Event is_check_requested_;

@@ -23,6 +23,7 @@ constexpr Duration kCheckInterval = 1s;
 // Checks and rounds read at most 50,000 index entries a second.
 constexpr Duration kPausePerEntry = 20us;
 constexpr size_t kRoundEntriesPerCheck = 20'000;
+constexpr Duration kRoundTimePerCheck = 500ms;
 constexpr size_t kMinEntriesPerRequest = 200;
 // A disk that failed stays affected until an operator comes.
 constexpr Duration kMaxEmptyScanInterval = 1h;
@@ -83,10 +84,9 @@ void DamageScanner::UpdateNode(NodeId node) {
   const DiskMask disks = assessor_.GetAffectedDisks(node);
   const auto known = affected_nodes_.find(node);
   const DiskMask old_disks = known == affected_nodes_.end() ? DiskMask() : known->second.disks;
-  if (disks == old_disks) return;
   affected_nodes_[node] = {.disks = disks};
   if (disks.none()) affected_nodes_.erase(node);
-  // The round's earlier pages lack the new disks, so they cannot show the node to be empty.
+  // The round's earlier pages predate the change, so they cannot show the node to be empty.
   if (cursor_.node == node) cursor_.has_copies = true;
   for (KeyRange& range : ranges_) {
     if (range.node == node) range.disks &= disks;
@@ -96,6 +96,10 @@ void DamageScanner::UpdateNode(NodeId node) {
   if ((disks & ~old_disks).none()) return;
   ranges_.push_front({.node = node, .disks = disks});
   has_ranges_.NotifyOne();
+}
+
+void DamageScanner::RescanNodes() {
+  for (const auto& [node, state] : std::exchange(affected_nodes_, {})) UpdateNode(node);
 }
 
 size_t DamageScanner::CountUnscannedNodes() const {
@@ -198,7 +202,8 @@ Task<absl::StatusOr<size_t>> DamageScanner::ScanDamagedBlocks() {
 Task<absl::StatusOr<size_t>> DamageScanner::ContinueRound() {
   size_t entry_count = 0;
   size_t cost = 0;
-  while (ranges_.empty() && cost < kRoundEntriesPerCheck) {
+  const TimePoint deadline = Clock::now() + kRoundTimePerCheck;
+  while (ranges_.empty() && cost < kRoundEntriesPerCheck && Clock::now() < deadline) {
     auto position = affected_nodes_.lower_bound(cursor_.node);
     if (position == affected_nodes_.end()) {
       cursor_ = {};
@@ -208,7 +213,8 @@ Task<absl::StatusOr<size_t>> DamageScanner::ContinueRound() {
     const auto [node, state] = *position;
     if (node != cursor_.node) cursor_ = {.node = node};
     const TimePoint now = Clock::now();
-    if (state.empty_since && cursor_.page_token.empty() &&
+    // An open write can still commit a copy on a draining node.
+    if (state.empty_since && cursor_.page_token.empty() && !assessor_.outages().IsDraining(node) &&
         now < state.scan_time +
                   std::min((state.scan_time - *state.empty_since) / 2, kMaxEmptyScanInterval)) {
       cursor_ = {.node = node + 1};
@@ -222,12 +228,11 @@ Task<absl::StatusOr<size_t>> DamageScanner::ContinueRound() {
     cursor_.has_copies |= !page.copy_counts().empty();
     cursor_.page_token = page.next_page_token();
     if (!cursor_.page_token.empty()) continue;
-    // A first scan that began meanwhile may find copies on other disks.
-    position = affected_nodes_.find(node);
-    if (position != affected_nodes_.end() && position->second.disks == state.disks) {
+    if (position = affected_nodes_.find(node); position != affected_nodes_.end()) {
       position->second.scan_time = now;
       position->second.empty_since =
-          cursor_.has_copies ? std::nullopt : std::optional(state.empty_since.value_or(now));
+          cursor_.has_copies ? std::nullopt
+                             : std::optional(position->second.empty_since.value_or(now));
     }
     cursor_ = {.node = node + 1};
   }

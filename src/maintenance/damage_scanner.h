@@ -36,6 +36,8 @@ class DamageScanner {
   void Start();
   // Starts or cancels the node's first scan if its affected disks have changed.
   void UpdateNode(NodeId node);
+  // Repeats all first scans, as a recovery of the metadata requires.
+  void RescanNodes();
   void RequestCheck() { is_check_requested_.Set(); }
 
   DamageTable& table() { return table_; }

@@ -138,8 +138,9 @@ Task<absl::Status> DrainFinisher::FinishDrain(NodeId node) {
   proto::SetNodeModeRequest request;
   request.set_node_id(node);
   request.set_mode(proto::NODE_DRAINED);
+  // With several metadata groups, the mode changes only once each has confirmed that.
   CO_RETURN_IF_ERROR((co_await services_.groups.Call(request)).status());
-  spdlog::info("node {} is drained", services_.cluster.node(node).declaration().name());
+  spdlog::info("node {} holds no copy any more", services_.cluster.node(node).declaration().name());
   co_return absl::OkStatus();
 }
 

@@ -22,7 +22,6 @@ struct MaintenanceServices {
   MaintenanceOptions options;
   Executor executor;
   MetaGroups& groups;
-  MetaClient& meta;  // The root.
   const ClusterViewWatcher& cluster;
   DamageMonitor& damage;
   RebalanceProgress& rebalancing;

@@ -93,7 +93,13 @@ size_t Repairer::GetConcurrencyLimit() const {
 Task<void> Repairer::RunForever() {
   DamageMonitor& damage = services_.damage;
   for (TimePoint next_update_time;;) {
-    while (StartNextTurn()) {
+    while (CountRunningTurns() < GetConcurrencyLimit()) {
+      const auto next = FindNextTurn();
+      if (!next) break;
+      const auto [turn, table] = *next;
+      table->StartTurn(turn);
+      if (turn.rank < 0) unreadable_ids_.insert(turn.id.ToBytes());
+      Spawn(services_.executor, RunTurn(*table, turn));
     }
     if (const TimePoint now = Clock::now(); now >= next_update_time) {
       next_update_time = now + kRetryInterval;
@@ -110,50 +116,52 @@ Task<void> Repairer::RunForever() {
   }
 }
 
-bool Repairer::StartNextTurn() {
-  size_t running_count = 0;
-  DamageTable* next_table = nullptr;
-  Turn next_turn;
+size_t Repairer::CountRunningTurns() {
+  DamageMonitor& damage = services_.damage;
+  size_t count = 0;
+  for (GroupId meta_group = 0; meta_group < damage.meta_group_count(); ++meta_group) {
+    if (damage.IsReachable(meta_group)) count += damage.table(meta_group).running_count();
+  }
+  return count;
+}
+
+std::optional<std::pair<Repairer::Turn, DamageTable*>> Repairer::FindNextTurn() {
+  std::optional<std::pair<Turn, DamageTable*>> next;
   for (GroupId meta_group = 0; meta_group < services_.damage.meta_group_count(); ++meta_group) {
-    // Its running turns only wait for it, so they take no slots from the others.
     if (!services_.damage.IsReachable(meta_group)) continue;
     DamageTable& table = services_.damage.table(meta_group);
-    running_count += table.running_count();
     const std::optional<Turn> turn = table.FindNextTurn(HasUnreadableSlot(), Clock::now());
-    if (turn && (next_table == nullptr || *turn < next_turn)) {
-      next_table = &table;
-      next_turn = *turn;
-    }
+    if (turn && (!next || *turn < next->first)) next.emplace(*turn, &table);
   }
-  if (next_table == nullptr || running_count >= GetConcurrencyLimit()) return false;
-  next_table->StartTurn(next_turn);
-  if (next_turn.rank < 0) unreadable_ids_.insert(next_turn.id.ToBytes());
-  Spawn(services_.executor, RunTurn(*next_table, next_turn));
-  return true;
+  return next;
 }
 
 Task<void> Repairer::RunTurn(DamageTable& table, Turn turn) {
   const std::string id = turn.id.ToBytes();
   FailureHistory failures;
   if (auto saved = failure_histories_.extract(id)) failures = std::move(saved.mapped());
-  const absl::Status status = co_await RepairGroup(table, turn, failures);
-  if (!status.ok() && !failures.suspect_sets.empty()) {
+  const std::optional<absl::Status> status = co_await RepairGroup(table, turn, failures);
+  if (status != absl::OkStatus() && !failures.suspect_sets.empty()) {
     if (failure_histories_.size() >= kMaxFailureHistoryCount) failure_histories_.clear();
     failure_histories_[id] = {.suspect_sets = std::move(failures.suspect_sets),
                               .slow_sender_sets = std::move(failures.slow_sender_sets),
                               .destination_sets = std::move(failures.destination_sets)};
   }
-  if (!status.ok()) {
+  if (status && !status->ok()) {
     spdlog::warn("cannot repair {}_id={}: {}", turn.is_stripe ? "stripe" : "block", EncodeHex(id),
-                 status.ToString());
+                 status->ToString());
   }
   unreadable_ids_.erase(id);
-  table.FinishTurn(turn.id, status.ok(), Clock::now());
+  if (status) {
+    table.FinishTurn(turn.id, status->ok(), Clock::now());
+  } else {
+    table.RequeueTurn(turn.id);
+  }
   services_.damage.has_progressed().NotifyAll();
 }
 
-Task<absl::Status> Repairer::RepairGroup(DamageTable& table, const Turn& turn,
-                                         FailureHistory& failures) {
+Task<std::optional<absl::Status>> Repairer::RepairGroup(DamageTable& table, const Turn& turn,
+                                                        FailureHistory& failures) {
   const std::string id = turn.id.ToBytes();
   for (int failure_count = 0;;) {
     CO_ASSIGN_OR_RETURN(const std::optional<ProtectionGroup> found,
@@ -190,7 +198,11 @@ Task<absl::Status> Repairer::RepairGroup(DamageTable& table, const Turn& turn,
     }
     const size_t scanned_count = failures.intact_ranges.size();
     const std::optional<absl::Status> result = co_await RunStep(group, **step, failures);
-    if (!result) continue;
+    if (!result) {
+      const auto next = FindNextTurn();
+      if (next && next->first.rank < std::min<int>(turn.rank, loss_margin)) co_return std::nullopt;
+      continue;
+    }
     const absl::Status& status = *result;
     metrics_.steps.Add({{"step", name}, {"result", status.ok() ? "done" : "failed"}}).Increment();
     spdlog::info("repair step={} {}_id={} loss_margin={}: {}", name,

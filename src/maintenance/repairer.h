@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "maintenance/maintenance.h"
@@ -60,10 +61,13 @@ class Repairer {
   size_t GetConcurrencyLimit() const;
   // The scans of unreadable groups can take minutes, and may repair nothing.
   bool HasUnreadableSlot() const { return unreadable_ids_.size() < GetConcurrencyLimit() / 2; }
-  // Starts the most urgent turn of the metadata groups that answer, if there is a slot for it.
-  bool StartNextTurn();
+  // These ignore the metadata groups that do not answer, whose turns only wait.
+  size_t CountRunningTurns();
+  std::optional<std::pair<Turn, DamageTable*>> FindNextTurn();
   Task<void> RunTurn(DamageTable& table, Turn turn);
-  Task<absl::Status> RepairGroup(DamageTable& table, const Turn& turn, FailureHistory& failures);
+  // Returns nothing if the group has only waited for its links, and a more urgent one needs a slot.
+  Task<std::optional<absl::Status>> RepairGroup(DamageTable& table, const Turn& turn,
+                                                FailureHistory& failures);
   RepairContext MakeContext(const ProtectionGroup& group, const FailureHistory& failures);
   absl::StatusOr<std::optional<RepairStep>> ChooseStep(const ProtectionGroup& group,
                                                        const FailureHistory& failures);

@@ -161,6 +161,11 @@ void DamageTable::FinishTurn(RawId id, bool has_succeeded, TimePoint now) {
   if (entry.failure_count < kMaxCountedFailureCount) ++entry.failure_count;
 }
 
+void DamageTable::RequeueTurn(RawId id) {
+  --running_count_;
+  ChangeEntry(GetShard(id).find(id), [](Entry& entry) { entry.phase = Phase::kIdle; });
+}
+
 DamageTable::Shard::iterator DamageTable::FindOrAddEntry(RawId id, bool is_stripe) {
   const auto [position, is_new] = GetShard(id).try_emplace(id);
   if (is_new) {

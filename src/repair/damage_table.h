@@ -74,6 +74,8 @@ class DamageTable {
   // After a failure the group waits for a time that doubles with each further one, or until its
   // rank falls. After a success, a group that is still due waits until it is updated or reassessed.
   void FinishTurn(RawId id, bool has_succeeded, TimePoint now);
+  // Ends a turn that has only waited, and queues the group again.
+  void RequeueTurn(RawId id);
 
   const DamageCounts& counts() const { return counts_; }
   size_t size() const { return entry_count_; }

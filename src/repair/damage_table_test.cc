@@ -181,6 +181,8 @@ TEST_F(DamageTableTest, ARunningGroupIsNotQueuedAgain) {
   SetAlive(0, false);
   AdvanceTime(10min);
   EXPECT_THAT(StartTurns(), ElementsAre(1));
+  table_.RequeueTurn({.high = 1});
+  EXPECT_THAT(StartTurns(), ElementsAre(1));
   SetAlive(1, false);
   EXPECT_THAT(StartTurns(), IsEmpty());
   table_.FinishTurn({.high = 1}, /*has_succeeded=*/true, now_);

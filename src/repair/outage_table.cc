@@ -38,7 +38,7 @@ std::vector<NodeId> OutageTable::Update(const proto::ClusterView& view, const To
         TrackCondition(outage.unusable_since, is_down, now, now) / kUnusableDelayFactor);
     const NodeCondition previous = std::exchange(
         outage.condition, {.is_down = is_down,
-                           .is_retiring = record.mode() == proto::NODE_DRAINING,
+                           .is_draining = record.mode() == proto::NODE_DRAINING,
                            .rack = topology.rack_of(node),
                            .passed_delay_count = CountPassedDelays(duration),
                            .is_in_maintenance = status.maintenance_remaining_ms() > 0});
@@ -114,7 +114,7 @@ void OutageTable::AddRackNeighbors(const GroupPlacement& stripe,
   for (const CopyPlacement& lost : stripe.copies) {
     if (!is_down(lost)) continue;
     const NodeCondition& condition = nodes_[lost.node].condition;
-    if (!condition.is_retiring && !leaving_nodes.contains(lost.node)) continue;
+    if (!condition.is_draining && !leaving_nodes.contains(lost.node)) continue;
     for (const CopyPlacement& copy : stripe.copies) {
       if (is_down(copy) && nodes_[copy.node].condition.rack == condition.rack) {
         leaving_nodes.insert(copy.node);
@@ -134,6 +134,11 @@ DiskMask OutageTable::GetLostDisks(NodeId node) const {
 
 DiskMask OutageTable::GetDrainingDisks(NodeId node) const {
   return node < nodes_.size() ? nodes_[node].condition.draining_disks : DiskMask();
+}
+
+bool OutageTable::IsDraining(NodeId node) const {
+  return GetDrainingDisks(node).any() ||
+         (node < nodes_.size() && nodes_[node].condition.is_draining);
 }
 
 size_t OutageTable::CountLostNodes() const {

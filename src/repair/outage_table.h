@@ -42,6 +42,8 @@ class OutageTable {
   // Returns the disks of `node` that have been unavailable for the shortest delay.
   DiskMask GetLostDisks(NodeId node) const;
   DiskMask GetDrainingDisks(NodeId node) const;
+  // True if the node, or one of its disks, has a drain that has not ended.
+  bool IsDraining(NodeId node) const;
 
   // Returns the number of nodes that have been down for the shortest delay, outside maintenance.
   size_t CountLostNodes() const;
@@ -50,7 +52,7 @@ class OutageTable {
   // Outages are measured in the number of `repair_delays_` that have passed.
   struct NodeCondition {
     bool is_down = false;
-    bool is_retiring = false;
+    bool is_draining = false;
     RackId rack = kNoRack;
     size_t passed_delay_count = 0;
     bool is_in_maintenance = false;

@@ -7,8 +7,10 @@ from pathlib import Path
 
 from stripeline_lab.piece_file import read_payload
 from support.archival import get_job_status, upload_mixed_blocks, wait_for_stripes_in_flight
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster, list_group_voters, wait_until
+from support.meta_groups import get_id_group
 from support.objects import upload_objects, verify_objects
+from support.status_page import get_leader
 from support.storage import (
     flip_byte,
     list_blocks,
@@ -52,6 +54,46 @@ def test_a_lost_rack_is_rebuilt_and_survives_the_loss_of_another(create_cluster)
     cluster.start()
     assert_healthy(cluster, objects)
     assert len(list_piece_files(cluster)) == 6 * 14 + 30 * 3
+
+
+def test_a_metadata_group_that_is_down_stops_only_its_own_repair(create_cluster) -> None:
+    settings = FAST_REPAIR.replace('"1s"', '"6s"')
+    cluster = create_cluster(rack_count=4, nodes_per_rack=1, meta_group_count=2, settings=settings)
+    objects = load_cluster(cluster, stripe_count=0, replicated_count=80)
+    lost_ids = [
+        block["id"]
+        for block in list_blocks(cluster)
+        if any(copy["node"] == "r0n0" for copy in block["copies"])
+    ]
+    assert set(map(get_id_group, lost_ids)) == {0, 1}
+    leader = get_leader(cluster)
+
+    cluster.stop("r0n0")
+    wait_until(lambda: "Redundancy full" not in cluster.run("status").stdout, "a count of the loss")
+    cluster.stop(*list_group_voters(1))
+    wait_until(
+        lambda: all(
+            re.search(f"step=copy block_id={block_id} .*: OK", cluster.read_log(leader))
+            for block_id in lost_ids
+            if get_id_group(block_id) == 0
+        ),
+        "the repair of the root's blocks",
+    )
+    cluster.start("r0n0")
+    wait_until(
+        lambda: "Redundancy unknown: metadata group 1 is not" in cluster.run("status").stdout,
+        "a status without damage that names the group",
+    )
+    status = cluster.run_json("status")
+    assert status["redundancy"] is None and not status["ready"]
+    assert [group["state"] for group in status["metadata_groups"]] == ["up", "down"]
+
+    cluster.stop("r0n0")
+    cluster.start(*list_group_voters(1))
+    cluster.run("drain", "r0n0")
+    wait_until(lambda: "Redundancy full" in cluster.run("status").stdout, "full redundancy")
+    wait_until_evacuated(cluster, {"r0n0"})
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
 def test_wiped_and_rolled_back_nodes_are_repaired(create_cluster, tmp_path: Path) -> None:
