@@ -94,7 +94,8 @@ class RawS3Client:
                 with contextlib.suppress(OSError):
                     connection.sendall(self.format_request(*request))
                 pending.append((connection, request[0]))
-            return responses + [read_response(*entry) for entry in pending]
+            responses += [read_response(*entry) for entry in pending]
+        return responses
 
     def open_connection(self, receive_buffer_bytes: int | None = None) -> socket.socket:
         connection = socket.socket()
