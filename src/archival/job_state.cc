@@ -65,7 +65,8 @@ void AddAttemptCounts(const BatchProgress& progress, proto::JobRecord& record) {
 }
 
 bool IsTransientSkipReason(const std::string& reason) {
-  return reason == "failed" || reason == GetSkipReasonName(SkipReason::kNoLiveReplica);
+  return reason == "failed" || reason == kGroupDownReason ||
+         reason == GetSkipReasonName(SkipReason::kNoLiveReplica);
 }
 
 void AddSkipSummary(const SkipSummary& addition, std::vector<SkipSummary>& summaries) {
@@ -88,6 +89,21 @@ void SetSkippedBlocks(const std::vector<SkipSummary>& summaries,
     message.set_blocks(summary.block_count);
     message.set_bytes(summary.bytes);
   }
+}
+
+proto::JobCounters SumJobCounters(const proto::JobRecord& record,
+                                  proto::JobCounters root_counters) {
+  proto::JobCounters sum = std::move(root_counters);
+  for (const proto::JobRecord::Group& group : record.other_groups()) {
+    const proto::JobCounters& part = group.counters();
+    sum.set_stripe_count(sum.stripe_count() + part.stripe_count());
+    sum.set_archived_bytes(sum.archived_bytes() + part.archived_bytes());
+    sum.set_parity_bytes(sum.parity_bytes() + part.parity_bytes());
+    sum.set_unreclaimed_copy_count(sum.unreclaimed_copy_count() + part.unreclaimed_copy_count());
+    sum.set_reclaimed_bytes(sum.reclaimed_bytes() + part.reclaimed_bytes());
+    sum.set_freed_bytes(sum.freed_bytes() + part.freed_bytes());
+  }
+  return sum;
 }
 
 uint64_t GetUnaccountedBytes(const proto::JobRecord& record, const proto::JobCounters& counters) {

@@ -37,6 +37,9 @@ void AddSkipSummary(const SkipSummary& addition, std::vector<SkipSummary>& summa
 void SetSkippedBlocks(const std::vector<SkipSummary>& summaries,
                       google::protobuf::RepeatedPtrField<proto::SkippedBlocks>& messages);
 
+// Returns the counters of all metadata groups.
+proto::JobCounters SumJobCounters(const proto::JobRecord& record, proto::JobCounters root_counters);
+
 // Returns the selected bytes that are neither archived nor skipped.
 uint64_t GetUnaccountedBytes(const proto::JobRecord& record, const proto::JobCounters& counters);
 

@@ -14,10 +14,10 @@ void AddCopy(CopyId copy_id, NodeId node, proto::OpenAttemptsRequest::Attempt& e
 
 }  // namespace
 
-AttemptIds AttemptIds::Generate() {
-  AttemptIds ids{.stripe_id = StripeId::Generate()};
+AttemptIds AttemptIds::Generate(GroupId group) {
+  AttemptIds ids{.stripe_id = StripeId::Generate(group)};
   for (OutputBinding& parity : ids.parities) {
-    parity = {.block_id = BlockId::Generate(), .copy_id = CopyId::Generate()};
+    parity = {.block_id = BlockId::Generate(group), .copy_id = CopyId::Generate(group)};
   }
   return ids;
 }

@@ -19,7 +19,7 @@ struct AttemptIds {
   StripeId stripe_id;
   std::array<OutputBinding, kStripeParityCount> parities;
 
-  static AttemptIds Generate();
+  static AttemptIds Generate(GroupId group = kRootGroup);
 
   // Returns the entry that opens the attempt before its plan is known.
   proto::OpenAttemptsRequest::Attempt MakeReservation() const;

@@ -18,6 +18,8 @@ namespace {
 // The first segment is small, so that stripes start within seconds whatever the size of the batch.
 // Each further one is listed and priced while the previous one runs. The largest takes about 5 GB.
 constexpr size_t kFirstSegmentBlocks = 250'000;
+// Each group is grouped by itself, so the first segment has that many for each, up to this limit.
+constexpr size_t kMaxFirstSegmentGroupCount = 8;
 constexpr size_t kSegmentGrowthFactor = 8;
 constexpr size_t kMaxSegmentBlocks = 32'000'000;
 
@@ -73,12 +75,15 @@ std::vector<LinkId> ListCurrentBottlenecks(const BatchEngine& engine) {
 }  // namespace
 
 ArchiveJob::ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
-                       proto::JobCounters counters)
+                       proto::JobCounters root_counters)
     : services_(services),
       id_(id),
       record_(std::move(record)),
       selection_(record_.selection()),
-      counters_(std::move(counters)) {
+      counters_(SumJobCounters(record_, std::move(root_counters))) {
+  while (std::cmp_less(record_.other_groups_size() + 1, services_.groups.group_count())) {
+    record_.add_other_groups();
+  }
   record_.mutable_selection()->clear_stripes();
   for (const proto::SkippedBlocks& stored : record_.skipped()) {
     skipped_.push_back({.reason = stored.reason(),
@@ -176,9 +181,11 @@ proto::JobProfile ArchiveJob::GetProfile() const {
 Task<absl::Status> ArchiveJob::ArchiveSelection() {
   SetPhase(proto::JOB_STATE_SELECTING);
   StopIfWindowEnded();
-  for (int pass = 1; !is_stopping_.is_set(); ++pass) {
+  for (int pass_count = 0; !is_stopping_.is_set();) {
     CO_ASSIGN_OR_RETURN(const bool may_archive_more, co_await RunPass());
-    if (!may_archive_more || pass == kMaxPassCount || is_stopping_.is_set()) break;
+    // The job outlasts any outage of a group: the next pass waits for it.
+    if (std::ranges::count(skipped_, kGroupDownReason, &SkipSummary::reason) == 0) ++pass_count;
+    if (!may_archive_more || pass_count == kMaxPassCount || is_stopping_.is_set()) break;
     if (std::ranges::none_of(skipped_, IsTransient)) continue;
     recorder_->SetStage(proto::STAGE_NODES, Clock::now());
     if (co_await is_stopping_.WaitFor(kPassRetryDelay)) break;
@@ -190,10 +197,17 @@ Task<absl::Status> ArchiveJob::ArchiveSelection() {
 Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
   co_await RefreshCounters();
   ResetPassCounts();
-  SelectionLoader loader(services_.meta, selection_, record_.started_ms(),
-                         record_.last_write_sequence(), SelectionLoader::Purpose::kJob);
+  std::vector<uint64_t> last_write_sequences = {record_.last_write_sequence()};
+  for (const auto& group : record_.other_groups()) {
+    last_write_sequences.push_back(group.last_write_sequence());
+  }
+  SelectionLoader loader(services_.group_monitor,
+                         {.selection = selection_,
+                          .started_ms = record_.started_ms(),
+                          .stop_token = selection_stop_source_.get_token()},
+                         last_write_sequences);
   PreparedRun next;
-  size_t segment_blocks = kFirstSegmentBlocks;
+  size_t segment_blocks = GetFirstSegmentBlockCount();
   co_await PrepareRun(loader, segment_blocks, next);
   const bool has_several_segments = !loader.is_finished();
   while (!is_stopping_.is_set()) {
@@ -207,12 +221,17 @@ Task<absl::StatusOr<bool>> ArchiveJob::RunPass() {
     if (run) co_await ExecuteRun(std::move(run));
     if (is_last) break;
     // The links are idle, so the next segment starts with what has been listed.
-    loader.SetMinBlockCount(kFirstSegmentBlocks);
+    loader.SetMinBlockCount(GetFirstSegmentBlockCount());
     co_await next.is_ready.Wait();
   }
   previously_skipped_.clear();
   // The remainders of several segments may add up to further stripes.
   co_return has_several_segments || std::ranges::any_of(skipped_, IsTransient);
+}
+
+size_t ArchiveJob::GetFirstSegmentBlockCount() const {
+  return kFirstSegmentBlocks *
+         std::min<size_t>(services_.groups.group_count(), kMaxFirstSegmentGroupCount);
 }
 
 void ArchiveJob::ResetPassCounts() {
@@ -231,7 +250,11 @@ Task<void> ArchiveJob::PrepareRun(SelectionLoader& loader, size_t min_block_coun
                                   PreparedRun& prepared) {
   const auto prepare = [&]() -> Task<absl::StatusOr<std::unique_ptr<BatchRun>>> {
     CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSegment(min_block_count));
-    record_.set_last_write_sequence(loader.last_write_sequence());
+    record_.set_last_write_sequence(loader.GetLastWriteSequence(kRootGroup));
+    for (GroupId group = 1; group < services_.groups.group_count(); ++group) {
+      record_.mutable_other_groups(static_cast<int>(group - 1))
+          ->set_last_write_sequence(loader.GetLastWriteSequence(group));
+    }
     pass_selected_blocks_ += segment.selected_blocks;
     pass_selected_bytes_ += segment.selected_bytes;
     record_.set_selected_blocks(std::max(record_.selected_blocks(), pass_selected_blocks_));
@@ -299,12 +322,12 @@ Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
 
 Task<void> ArchiveJob::WaitForReclaim() {
   uint64_t previous_count = 0;
-  TimePoint deadline;
+  TimePoint deadline = Clock::now() + kReclaimStallTimeout;
   while (true) {
     co_await services_.reclaimer.WaitUntilIdle(Clock::now() + kReclaimIdleTimeout);
-    co_await RefreshCounters();
+    const bool are_counters_current = co_await RefreshCounters();
     const uint64_t count = counters_.unreclaimed_copy_count();
-    if (count == 0 || has_ended()) co_return;
+    if ((count == 0 && are_counters_current) || has_ended()) co_return;
     if (std::exchange(previous_count, count) != count) {
       deadline = Clock::now() + kReclaimStallTimeout;
     } else if (Clock::now() >= deadline) {
@@ -367,19 +390,41 @@ std::string ArchiveJob::GetStallCause(const std::string& admission_cause) const 
   if (services_.directory.is_policy_suspended()) {
     return "the shares are unconfirmed after a recovery; run `stripeline metadata confirm`";
   }
+  for (GroupId group = 0; group < services_.groups.group_count() && !run_; ++group) {
+    if (services_.group_monitor.IsDown(group)) {
+      return std::string(GroupMonitor::MakeDownError(group).message());
+    }
+  }
   const Duration idle_time = meter_.GetIdleTime();
   if (!admission_cause.empty() || idle_time < kMaxCommitInterval) return admission_cause;
   return "no stripe was committed for " + FormatDuration(idle_time);
 }
 
-Task<void> ArchiveJob::RefreshCounters() {
+Task<bool> ArchiveJob::RefreshCounters() {
   // In turn with other calls, so that an older answer never replaces a newer one.
   const Semaphore::Permit lock = co_await refresh_lock_.Acquire();
   proto::ListJobsRequest request;
   request.set_job_id(id_.ToBytes());
-  const auto response = co_await CallUntilAnswered(services_.meta, std::move(request));
-  if (response.ok() && response->jobs_size() == 1) counters_ = response->jobs(0).counters();
+  std::vector<Task<absl::StatusOr<proto::ListJobsResponse>>> calls;
+  calls.reserve(services_.groups.group_count());
+  for (GroupId group = 0; group < services_.groups.group_count(); ++group) {
+    calls.push_back(services_.group_monitor.Call(group, request));
+  }
+  const auto responses = co_await WhenAll(std::move(calls));
+  const auto has_job = [](const auto& response) {
+    return response.ok() && response->jobs_size() == 1;
+  };
+  for (size_t group = 1; group < responses.size(); ++group) {
+    if (!has_job(responses[group])) continue;
+    *record_.mutable_other_groups(static_cast<int>(group - 1))->mutable_counters() =
+        responses[group]->jobs(0).counters();
+  }
+  if (has_job(responses[kRootGroup])) {
+    counters_ = SumJobCounters(record_, responses[kRootGroup]->jobs(0).counters());
+  }
   counters_time_ = Clock::now();
+  co_return std::ranges::none_of(
+      responses, [](const auto& response) { return absl::IsUnavailable(response.status()); });
 }
 
 void ArchiveJob::SetPhase(proto::JobState phase) {
@@ -389,6 +434,7 @@ void ArchiveJob::SetPhase(proto::JobState phase) {
 
 void ArchiveJob::Stop() {
   is_stopping_.Set();
+  selection_stop_source_.request_stop();
   if (run_) run_->Stop();
 }
 
@@ -445,7 +491,8 @@ void ArchiveJob::AddProgressFields(proto::JobStatus& status) const {
         std::max(progress.remaining_bytes, GetUnaccountedBytes(status.record(), counters_));
     const double factor =
         static_cast<double>(remaining_bytes) / static_cast<double>(progress.remaining_bytes);
-    const bool has_later_segments = run_->segment().table.block_count() >= kFirstSegmentBlocks;
+    const bool has_later_segments =
+        run_->segment().table.block_count() >= GetFirstSegmentBlockCount();
     const Duration link_time =
         FromSeconds(ToSeconds(*progress.remaining_time) * (has_later_segments ? factor : 1));
     status.set_eta_s(ToSeconds(meter_.EstimateRemainingTime(remaining_bytes, link_time)));

@@ -19,14 +19,14 @@ namespace stripeline {
 
 // One job on the leader, from its start or its recovery until its spare replicas are deleted.
 //
-// The durable state is the JobRecord and the counters that the metadata service keeps. Archived
+// The durable state is the JobRecord and the counters that each metadata group keeps. Archived
 // blocks drop out of the selection, so a new leader continues by selecting again.
 //
 // Used from one event loop. It must outlive Run and every other pending call.
 class ArchiveJob {
  public:
   ArchiveJob(LeaderServices& services, JobId id, proto::JobRecord record,
-             proto::JobCounters counters);
+             proto::JobCounters root_counters);
 
   // Returns once the job has ended, its final state is durable and none of its flows is running.
   Task<void> Run();
@@ -72,7 +72,9 @@ class ArchiveJob {
   void UpdateMeter();
   bool AreCountersStale() const;
   std::string GetStallCause(const std::string& admission_cause) const;
-  Task<void> RefreshCounters();
+  // Returns false if a group is down, whose counters are then the last known ones.
+  Task<bool> RefreshCounters();
+  size_t GetFirstSegmentBlockCount() const;
   void SetPhase(proto::JobState phase);
   void Stop();
   void End(const absl::Status& outcome);
@@ -84,7 +86,7 @@ class ArchiveJob {
   JobId id_;
   proto::JobRecord record_;  // Without the stripe list, the profile and the progress of `run_`.
   proto::ArchiveSelection selection_;
-  proto::JobCounters counters_;
+  proto::JobCounters counters_;  // Of all groups.
   TimePoint counters_time_ = Clock::now();
   proto::JobState phase_ = proto::JOB_STATE_SELECTING;  // The state unless paused or ended.
   std::unique_ptr<BatchRun> run_;
@@ -99,6 +101,7 @@ class ArchiveJob {
   // Null once the job has ended. A forecast that is still running shares it.
   std::shared_ptr<JobRecorder> recorder_;
   std::stop_source forecast_stop_source_;
+  std::stop_source selection_stop_source_;
   proto::JobProfile final_profile_;
   ProgressMeter meter_;
   double metered_total_cap_ = 0;

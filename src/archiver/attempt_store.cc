@@ -23,77 +23,96 @@ proto::CommitStripesRequest MakeCommitHeader(uint64_t epoch, int max_pieces_per_
 
 }  // namespace
 
-AttemptStore::AttemptStore(const Executor& executor, MetaClient& meta, Reclaimer& reclaimer,
+AttemptStore::AttemptStore(const Executor& executor, GroupMonitor& monitor, Reclaimer& reclaimer,
                            uint64_t epoch, int max_pieces_per_rack)
-    : executor_(executor),
-      reclaimer_(reclaimer),
-      opens_(executor, meta, MakeOpenHeader(epoch), &proto::OpenAttemptsRequest::add_attempts),
-      commits_(executor, meta, MakeCommitHeader(epoch, max_pieces_per_rack),
-               &proto::CommitStripesRequest::add_stripes),
-      aborts_(executor, meta, {}, &proto::AbortAttemptsRequest::add_attempt_ids) {}
-
-void AttemptStore::SetPoolSize(size_t size) {
-  if (std::exchange(pool_size_, size) < size) FillPool();
+    : executor_(executor), monitor_(monitor), reclaimer_(reclaimer) {
+  for (GroupId group = 0; group < monitor.group_count(); ++group) {
+    MetaClient& meta = monitor.groups().group(group);
+    groups_.push_back(
+        {.opens = {executor, meta, MakeOpenHeader(epoch),
+                   &proto::OpenAttemptsRequest::add_attempts},
+         .commits = {executor, meta, MakeCommitHeader(epoch, max_pieces_per_rack),
+                     &proto::CommitStripesRequest::add_stripes},
+         .aborts = {executor, meta, {}, &proto::AbortAttemptsRequest::add_attempt_ids}});
+  }
 }
 
-void AttemptStore::FillPool() {
-  for (; pool_.size() + reserving_count_ < pool_size_; ++reserving_count_) {
-    Spawn(executor_, ReserveAttempt());
+void AttemptStore::SetPoolSize(size_t size) {
+  size = (size + groups_.size() - 1) / groups_.size();
+  if (std::exchange(pool_size_, size) >= size) return;
+  for (GroupId group = 0; group < groups_.size(); ++group) FillPool(group);
+}
+
+void AttemptStore::FillPool(GroupId group) {
+  if (monitor_.IsDown(group)) return;
+  Group& state = groups_[group];
+  for (; state.pool.size() + state.reserving_count < pool_size_; ++state.reserving_count) {
+    Spawn(executor_, ReserveAttempt(group));
   }
 }
 
 Task<void> AttemptStore::ClearPool() {
   pool_size_ = 0;
-  if (reserving_count_ > 0) co_await reservations_ended_.Wait();
   std::vector<Task<void>> aborts;
-  for (const AttemptIds& ids : std::exchange(pool_, {})) {
-    aborts.push_back(DiscardAttempt(ids.stripe_id));
+  for (GroupId group = 0; group < groups_.size(); ++group) {
+    while (groups_[group].reserving_count > 0) co_await reservations_ended_.Wait();
+    for (const AttemptIds& ids : std::exchange(groups_[group].pool, {})) {
+      aborts.push_back(DiscardAttempt(group, ids.stripe_id));
+    }
   }
   co_await WhenAll(std::move(aborts));
 }
 
-std::optional<AttemptIds> AttemptStore::TakeReservation() {
-  if (pool_.empty()) return std::nullopt;
-  AttemptIds ids = pool_.back();
-  pool_.pop_back();
-  FillPool();
+std::optional<AttemptIds> AttemptStore::TakeReservation(GroupId group) {
+  std::optional<AttemptIds> ids;
+  if (std::vector<AttemptIds>& pool = groups_[group].pool; !pool.empty()) {
+    ids = pool.back();
+    pool.pop_back();
+  }
+  FillPool(group);
   return ids;
 }
 
-Task<AttemptStore::Result> AttemptStore::OpenAttempt(proto::OpenAttemptsRequest::Attempt entry) {
-  co_return ForwardTombstones(co_await opens_.Submit(std::move(entry)));
+Task<AttemptStore::Result> AttemptStore::OpenAttempt(GroupId group,
+                                                     proto::OpenAttemptsRequest::Attempt entry) {
+  return monitor_.Await(group, ForwardTombstones(groups_[group].opens.Submit(std::move(entry))));
 }
 
-Task<AttemptStore::Result> AttemptStore::CommitStripe(proto::StripeCommit commit) {
-  co_return ForwardTombstones(co_await commits_.Submit(std::move(commit)));
+Task<AttemptStore::Result> AttemptStore::CommitStripe(GroupId group, proto::StripeCommit commit) {
+  return monitor_.Await(group, ForwardTombstones(groups_[group].commits.Submit(std::move(commit))));
 }
 
-Task<AttemptStore::Result> AttemptStore::AbortAttempt(StripeId stripe_id) {
-  co_return ForwardTombstones(co_await aborts_.Submit(stripe_id.ToBytes()));
+Task<AttemptStore::Result> AttemptStore::AbortAttempt(GroupId group, StripeId stripe_id) {
+  return monitor_.Await(group,
+                        ForwardTombstones(groups_[group].aborts.Submit(stripe_id.ToBytes())));
 }
 
-Task<void> AttemptStore::ReserveAttempt() {
-  const AttemptIds ids = AttemptIds::Generate();
-  const Result result = co_await OpenAttempt(ids.MakeReservation());
-  if (!result.ok() || result->state() != proto::OPERATION_OPEN) {
+Task<void> AttemptStore::ReserveAttempt(GroupId group) {
+  const AttemptIds ids = AttemptIds::Generate(group);
+  const Result result = co_await OpenAttempt(group, ids.MakeReservation());
+  if (absl::IsUnavailable(result.status())) {
+    co_await DiscardAttempt(group, ids.stripe_id);
+  } else if (!result.ok() || result->state() != proto::OPERATION_OPEN) {
     spdlog::error("ReserveAttempt failed: stripe_id={} cause={}", ids.stripe_id.ToHex(),
                   result.ok() ? result->cause() : result.status().ToString());
   } else {
-    pool_.push_back(ids);
+    groups_[group].pool.push_back(ids);
   }
-  if (--reserving_count_ == 0) reservations_ended_.NotifyAll();
+  if (--groups_[group].reserving_count == 0) reservations_ended_.NotifyAll();
 }
 
-Task<void> AttemptStore::DiscardAttempt(StripeId stripe_id) {
-  if (const Result result = co_await AbortAttempt(stripe_id); !result.ok()) {
+Task<void> AttemptStore::DiscardAttempt(GroupId group, StripeId stripe_id) {
+  const Result result = co_await AbortAttempt(group, stripe_id);
+  if (!result.ok() && !absl::IsUnavailable(result.status())) {
     spdlog::error("DiscardAttempt failed: stripe_id={} cause={}", stripe_id.ToHex(),
                   result.status().ToString());
   }
 }
 
-AttemptStore::Result AttemptStore::ForwardTombstones(Result result) {
+Task<AttemptStore::Result> AttemptStore::ForwardTombstones(Task<Result> request) {
+  Result result = co_await std::move(request);
   if (result.ok()) reclaimer_.AddTombstones(result->tombstones());
-  return result;
+  co_return result;
 }
 
 }  // namespace stripeline

@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "archiver/meta_retry.h"
 #include "archiver/stop_point.h"
 #include "metadata/block_copies.h"
 
@@ -90,6 +89,9 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
     has_events_.Reset();
     SynchronizeEngine();
     UpdateHolders();
+    for (GroupId group = 0; group < services_.group_monitor.group_count(); ++group) {
+      if (services_.group_monitor.IsDown(group)) SkipGroup(group);
+    }
     const TimePoint now = Clock::now();
     engine_->SetPaused(is_paused_ || is_stopping_ || !services_.directory.is_settled() ||
                        services_.directory.is_policy_suspended() ||
@@ -141,7 +143,7 @@ void BatchRun::Stop() {
 
 Task<void> BatchRun::LogSkippedBlocks() const {
   for (BlockIndex index = 0; index < segment_.table.block_count(); ++index) {
-    if (const auto reason = engine_->GetSkipReason(index)) {
+    if (const auto reason = engine_->GetSkipReason(index); reason && *reason != kGroupDownReason) {
       spdlog::info("Block stays replicated: job_id={} block_id={} reason={}", job_id_.ToHex(),
                    segment_.table.GetBlockId(index).ToHex(), *reason);
     }
@@ -221,12 +223,14 @@ void BatchRun::UpdateHolders() {
 }
 
 void BatchRun::StartAttempt(Admission admission) {
-  const std::optional<AttemptIds> reservation = services_.attempts.TakeReservation();
+  const GroupId group = GetGroup(admission.stripe.blocks.front());
+  const std::optional<AttemptIds> reservation = services_.attempts.TakeReservation(group);
   recorder_->RecordAdmission(admission, Clock::now());
   latest_plan_ = admission.plan;
   blocks_in_flight_.insert(admission.stripe.blocks.begin(), admission.stripe.blocks.end());
-  std::vector<InputBinding> inputs = segment_.table.BindInputs(admission.stripe, admission.plan);
-  StripeAttempt protocol(reservation ? *reservation : AttemptIds::Generate(), job_id_,
+  std::vector<InputBinding> inputs =
+      segment_.table.BindInputs(admission.stripe, admission.plan, group);
+  StripeAttempt protocol(reservation ? *reservation : AttemptIds::Generate(group), job_id_,
                          std::move(admission.plan), std::move(inputs));
 
   PlanBindings bindings = protocol.bindings();
@@ -243,6 +247,7 @@ void BatchRun::StartAttempt(Admission admission) {
   executions_.emplace(admission.attempt, execution);
   Spawn(services_.executor, RunAttempt({.id = admission.attempt,
                                         .stripe = admission.stripe,
+                                        .group = group,
                                         .protocol = std::move(protocol),
                                         .is_reserved = reservation.has_value(),
                                         .execution = std::move(execution)}));
@@ -266,7 +271,8 @@ Task<void> BatchRun::RunAttempt(Attempt attempt) {
 
 Task<void> BatchRun::OpenAttempt(Attempt& attempt) {
   StripeAttempt& protocol = attempt.protocol;
-  protocol.OnOpenResult(co_await services_.attempts.OpenAttempt(protocol.MakeOpenEntry()));
+  protocol.OnOpenResult(
+      co_await services_.attempts.OpenAttempt(attempt.group, protocol.MakeOpenEntry()));
   ReachStopPoint("attempt-opened");
   if (protocol.step() != Step::kRun) attempt.execution->Cancel(protocol.GetFailure().status);
 }
@@ -293,23 +299,37 @@ Task<void> BatchRun::ResolveAttempt(Attempt& attempt) {
   }
   if (protocol.step() == Step::kCommit) {
     ReachStopPoint("pieces-verified");
-    protocol.OnResolution(co_await services_.attempts.CommitStripe(protocol.MakeCommit()));
+    protocol.OnResolution(
+        co_await services_.attempts.CommitStripe(attempt.group, protocol.MakeCommit()));
     ReachStopPoint("commit-answered");
   }
   while (protocol.step() == Step::kAbort) {
-    protocol.OnResolution(co_await services_.attempts.AbortAttempt(protocol.stripe_id()));
+    const auto result =
+        co_await services_.attempts.AbortAttempt(attempt.group, protocol.stripe_id());
+    if (absl::IsUnavailable(result.status())) {
+      // The abort goes on in the background. The job's next pass finds out whether it was too late.
+      SkipGroup(attempt.group);
+      co_return;
+    }
+    protocol.OnResolution(result);
     if (protocol.step() == Step::kAbort) co_await Sleep(kRetryInterval);
   }
 }
 
-Task<proto::LookupBlocksResponse> BatchRun::LookUpBlocks(std::span<const BlockIndex> indexes) {
+Task<std::optional<proto::LookupBlocksResponse>> BatchRun::LookUpBlocks(
+    std::span<const BlockIndex> indexes) {
+  const GroupId group = GetGroup(indexes.front());
   proto::LookupBlocksRequest request;
   for (const BlockIndex index : indexes) {
     request.add_block_ids(segment_.table.GetBlockId(index).ToBytes());
   }
   while (true) {
-    auto response = co_await CallUntilAnswered(services_.meta, request);
+    auto response = co_await services_.group_monitor.Call(group, request);
     if (response.ok()) co_return *std::move(response);
+    if (absl::IsUnavailable(response.status())) {
+      SkipGroup(group);
+      co_return std::nullopt;
+    }
     spdlog::error("LookupBlocks failed: {}", response.status().ToString());
     co_await Sleep(kRetryInterval);
   }
@@ -334,19 +354,26 @@ Task<void> BatchRun::HandleFailure(const Attempt& attempt) {
     proto::ReportBadCopiesRequest report;
     report.mutable_copies()->Assign(bad_copies.begin(), bad_copies.end());
     report.set_cause(cause);
-    const auto response = co_await CallUntilAnswered(services_.meta, std::move(report));
+    const auto response = co_await services_.group_monitor.Call(attempt.group, std::move(report));
     if (!response.ok()) spdlog::error("ReportBadCopies failed: {}", response.status().ToString());
   }
-  const proto::LookupBlocksResponse records = co_await LookUpBlocks(attempt.stripe.blocks);
+  // An unresolved attempt may have committed, and its blocks would then look deleted.
+  std::optional<proto::LookupBlocksResponse> records;
+  if (attempt.protocol.step() == Step::kAborted)
+    records = co_await LookUpBlocks(attempt.stripe.blocks);
   if (end_if_superseded()) co_return;
+  if (!records) {
+    engine_->FailAttempt(attempt.id, {.cause = cause, .counts_toward_limit = false}, Clock::now());
+    co_return;
+  }
   SynchronizeEngine();
   for (const BlockIndex index : attempt.stripe.blocks) {
     // A rival attempt may yet commit a deleted block that it has pinned.
-    if (blocks_in_flight_.count(index) == 1) RefreshBlock(index, records);
+    if (blocks_in_flight_.count(index) == 1) RefreshBlock(index, *records);
   }
   engine_->FailAttempt(attempt.id,
                        {.cause = cause,
-                        .failed_node = FindFailedNode(failure, records),
+                        .failed_node = FindFailedNode(failure, *records),
                         .reporting_node = failure.reporting_node,
                         .counts_toward_limit = failure.CanRecur(),
                         .suspends_writes = failure.kind == PlanFailure::Kind::kDiskFault},
@@ -372,7 +399,7 @@ void BatchRun::NoteTombstone(const proto::CopyRecord& tombstone) {
   const auto block_id = BlockId::FromBytes(tombstone.block_id());
   const auto index = block_id.ok() ? segment_.table.FindBlock(*block_id) : std::nullopt;
   if (!index) return;
-  changed_blocks_.insert(*index);
+  changed_blocks_.emplace(GetGroup(*index), *index);
   if (!std::exchange(is_refreshing_blocks_, true))
     Spawn(services_.executor, RefreshChangedBlocks());
 }
@@ -380,13 +407,16 @@ void BatchRun::NoteTombstone(const proto::CopyRecord& tombstone) {
 Task<void> BatchRun::RefreshChangedBlocks() {
   while (!changed_blocks_.empty()) {
     std::vector<BlockIndex> indexes;
-    while (!changed_blocks_.empty() && indexes.size() < kBlocksPerLookup) {
-      indexes.push_back(changed_blocks_.extract(changed_blocks_.begin()).value());
+    const GroupId group = changed_blocks_.begin()->first;
+    while (!changed_blocks_.empty() && changed_blocks_.begin()->first == group &&
+           indexes.size() < kBlocksPerLookup) {
+      indexes.push_back(changed_blocks_.extract(changed_blocks_.begin()).value().second);
     }
-    const proto::LookupBlocksResponse records = co_await LookUpBlocks(indexes);
+    const auto records = co_await LookUpBlocks(indexes);
+    if (!records) continue;
     for (const BlockIndex index : indexes) {
       // An attempt may have committed the block; if it fails, it refreshes its blocks itself.
-      if (!blocks_in_flight_.contains(index)) RefreshBlock(index, records);
+      if (!blocks_in_flight_.contains(index)) RefreshBlock(index, *records);
     }
   }
   is_refreshing_blocks_ = false;

@@ -20,7 +20,8 @@ namespace stripeline {
 // Archives one segment: carries out the decisions of a batch engine and reports events back to it.
 //
 // A flow's capacity goes back to the engine when its sender has finished. Syncing, verifying and
-// committing the stripe overlap with the next stripe's transfer. Used from one event loop.
+// committing the stripe overlap with the next stripe's transfer. The blocks of a metadata group
+// that goes down are skipped, whatever became of their attempts. Used from one event loop.
 class BatchRun {
  public:
   // Groups and prices the segment off the event loop. Returns the errors of BatchEngine::Create().
@@ -51,6 +52,7 @@ class BatchRun {
   struct Attempt {
     AttemptId id;
     StripeGroup stripe;
+    GroupId group;
     StripeAttempt protocol;
     bool is_reserved;
     std::shared_ptr<PlanExecution> execution;
@@ -70,7 +72,11 @@ class BatchRun {
   Task<void> OpenAttempt(Attempt& attempt);
   Task<void> OpenAndExecute(Attempt& attempt);
   Task<void> ResolveAttempt(Attempt& attempt);
-  Task<proto::LookupBlocksResponse> LookUpBlocks(std::span<const BlockIndex> indexes);
+  // The blocks must be of one group. Returns nothing if that is down.
+  Task<std::optional<proto::LookupBlocksResponse>> LookUpBlocks(
+      std::span<const BlockIndex> indexes);
+  GroupId GetGroup(BlockIndex index) const { return engine_->blocks()[index].group; }
+  void SkipGroup(GroupId group) { engine_->SkipGroup(static_cast<uint8_t>(group)); }
   Task<void> HandleFailure(const Attempt& attempt);
   void RefreshBlock(BlockIndex index, const proto::LookupBlocksResponse& records);
   // A tombstone is the earliest sign that a block was deleted or that repair replaced a replica.
@@ -85,7 +91,7 @@ class BatchRun {
   JobRecorder* recorder_ = nullptr;  // Set by Run.
   absl::flat_hash_map<AttemptId, std::shared_ptr<PlanExecution>> executions_;
   absl::btree_multiset<BlockIndex> blocks_in_flight_;
-  absl::btree_set<BlockIndex> changed_blocks_;
+  absl::btree_set<std::pair<GroupId, BlockIndex>> changed_blocks_;
   bool is_refreshing_blocks_ = false;
   std::optional<Plan> latest_plan_;
   std::vector<LeaseLimitHandle> lease_limits_;  // Of share changes; each applies to all nodes.

@@ -73,8 +73,8 @@ std::optional<BlockIndex> BlockTable::FindBlock(BlockId block_id) const {
   return *found;
 }
 
-std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe,
-                                                 const Plan& plan) const {
+std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe, const Plan& plan,
+                                                 GroupId owner) const {
   std::vector<InputBinding> bindings;
   bindings.reserve(stripe.blocks.size());
   for (size_t input = 0; input < stripe.blocks.size(); ++input) {
@@ -88,7 +88,7 @@ std::vector<InputBinding> BlockTable::BindInputs(const StripeGroup& stripe,
       binding.copy_ids[replica] = entry.copy_ids[position];
       binding.disk_indexes[replica] = entry.disk_indexes[position];
     }
-    if (plan.kept[input].is_move()) binding.move_copy_id = CopyId::Generate();
+    if (plan.kept[input].is_move()) binding.move_copy_id = CopyId::Generate(owner);
     bindings.push_back(binding);
   }
   return bindings;

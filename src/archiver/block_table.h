@@ -36,7 +36,8 @@ class BlockTable {
   std::optional<BlockIndex> FindBlock(BlockId block_id) const;
 
   // Returns the copies behind the inputs of `plan`, with a fresh copy ID for each move.
-  std::vector<InputBinding> BindInputs(const StripeGroup& stripe, const Plan& plan) const;
+  std::vector<InputBinding> BindInputs(const StripeGroup& stripe, const Plan& plan,
+                                       GroupId owner) const;
 
   size_t block_count() const { return entries_.size(); }
 

@@ -73,11 +73,12 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
                                                          std::stop_token stop_token) {
   const TimePoint request_time = Clock::now();
   CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
-  SelectionLoader loader(services.meta, selection, GetUnixMilliseconds(), 0,
-                         SelectionLoader::Purpose::kForecast);
-  CO_ASSIGN_OR_RETURN(
-      Segment segment,
-      co_await loader.LoadSample(GetSampleBlockCount(services.directory.topology()), stop_token));
+  SelectionLoader loader(services.group_monitor, {.selection = selection,
+                                                  .started_ms = GetUnixMilliseconds(),
+                                                  .purpose = SelectionQuery::Purpose::kForecast,
+                                                  .stop_token = stop_token});
+  CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSample(
+                                           GetSampleBlockCount(services.directory.topology())));
   if (segment.blocks.empty()) co_return MakeResponse(segment, 0, {}, window);
 
   // The model applies the load to the whole job, so traffic that has already ended must not count.

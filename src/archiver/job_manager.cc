@@ -16,6 +16,22 @@ constexpr int kRetainedJobCount = 100;
 constexpr Duration kMaxStatusWait = 2s;
 constexpr Duration kNightlyCheckInterval = 1s;
 
+// The part of a group that is down is limited by the job's start time instead.
+Task<absl::Status> SetLastWriteSequences(GroupMonitor& monitor, proto::JobRecord& record) {
+  std::vector<Task<absl::StatusOr<uint64_t>>> calls;
+  calls.reserve(monitor.group_count());
+  for (GroupId group = 0; group < monitor.group_count(); ++group) {
+    calls.push_back(monitor.Await(group, FetchLastWriteSequence(monitor.groups().group(group))));
+  }
+  const auto sequences = co_await WhenAll(std::move(calls));
+  CO_RETURN_IF_ERROR(sequences[kRootGroup].status());
+  record.set_last_write_sequence(*sequences[kRootGroup]);
+  for (const auto& sequence : std::span(sequences).subspan(1)) {
+    record.add_other_groups()->set_last_write_sequence(sequence.value_or(0));
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 JobManager::JobManager(LeaderServices& services, std::optional<NightlySchedule> nightly)
@@ -85,9 +101,7 @@ Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::CreateJob(
   }
   co_await is_idle_.Wait();
 
-  CO_ASSIGN_OR_RETURN(const uint64_t last_write_sequence,
-                      co_await FetchLastWriteSequence(services_.meta));
-  record.set_last_write_sequence(last_write_sequence);
+  CO_RETURN_IF_ERROR(co_await SetLastWriteSequences(services_.group_monitor, record));
   record.set_job_id(id.ToBytes());
   record.set_state(proto::JOB_STATE_SELECTING);
   record.set_started_ms(GetUnixMilliseconds());

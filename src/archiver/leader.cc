@@ -68,8 +68,8 @@ Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& wat
       repair_runner_(repair_channel_,
                      {.share_override = shares_.urgent_repair_share, .archiver = location_},
                      shares_.repair_share, std::bind_front(&Leader::GetArchivalRate, this)),
-      reclaimer_(meta_, archival_channel_, repair_channel_),
-      attempts_(context.executor, meta_, reclaimer_, directory_.epoch(),
+      reclaimer_(group_monitor_, archival_channel_, repair_channel_),
+      attempts_(context.executor, group_monitor_, reclaimer_, directory_.epoch(),
                 context.config.max_pieces_per_rack),
       planning_pool_(kPlanningThreadCount),
       forecast_pool_(kForecastThreadCount),
@@ -77,6 +77,7 @@ Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& wat
                 .executor = context.executor,
                 .groups = groups,
                 .meta = meta_,
+                .group_monitor = group_monitor_,
                 .directory = directory_,
                 .channel = archival_channel_,
                 .attempts = attempts_,
@@ -104,6 +105,7 @@ Task<absl::Status> Leader::Start() {
   RefreshDirectory();
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
+  group_monitor_.Start();
   reclaimer_.Start();
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
                       ParseMaintenanceOptions(context_.config));

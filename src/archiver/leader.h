@@ -71,6 +71,7 @@ class Leader {
   ControlChannel archival_channel_;
   ControlChannel repair_channel_;
   PlanRunner repair_runner_;
+  GroupMonitor group_monitor_{context_.executor, groups_};
   Reclaimer reclaimer_;
   AttemptStore attempts_;
   BlockingPool planning_pool_;

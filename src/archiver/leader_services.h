@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "archiver/attempt_store.h"
+#include "archiver/group_monitor.h"
 #include "archiver/reclaimer.h"
 #include "client/meta_groups.h"
 #include "config/cluster_config.h"
@@ -18,6 +19,7 @@ struct LeaderServices {
   Executor executor;
   MetaGroups& groups;
   MetaClient& meta;  // The root.
+  GroupMonitor& group_monitor;
   NodeDirectory& directory;
   ControlChannel& channel;  // The archival traffic class.
   AttemptStore& attempts;

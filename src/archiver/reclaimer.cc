@@ -33,9 +33,9 @@ std::string GetCauseName(proto::TombstoneCause cause) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(MetaClient& meta, ControlChannel& archival_channel,
+Reclaimer::Reclaimer(GroupMonitor& monitor, ControlChannel& archival_channel,
                      ControlChannel& repair_channel)
-    : meta_(meta),
+    : monitor_(monitor),
       archival_channel_(archival_channel),
       repair_channel_(repair_channel),
       directory_(archival_channel.directory()) {}
@@ -45,7 +45,9 @@ void Reclaimer::Start() {
   for (int index = 0; index < kConcurrentPurges; ++index) {
     Spawn(archival_channel_.executor(), PurgeDeletedBatches());
   }
-  Spawn(archival_channel_.executor(), PollMetadata());
+  for (GroupId group = 0; group < monitor_.group_count(); ++group) {
+    Spawn(archival_channel_.executor(), PollMetadata(monitor_.groups().group(group)));
+  }
 }
 
 void Reclaimer::AddTombstones(
@@ -129,11 +131,24 @@ Task<void> Reclaimer::PurgeDeletedBatches() {
     }
     if (deleted_batches_.empty()) has_deleted_batches_.Reset();
     if (batches.empty()) continue;
-    if (const auto response = co_await meta_.Call(std::move(request)); !response.ok()) {
-      spdlog::warn("PurgeCopies failed and will be repeated: {}", response.status().ToString());
+    if (const absl::Status status = co_await PurgeCopies(std::move(request)); !status.ok()) {
+      spdlog::warn("PurgeCopies failed and will be repeated: {}", status.ToString());
     }
     for (const DeleteBatch& batch : batches) FinishBatch(batch);
   }
+}
+
+Task<absl::Status> Reclaimer::PurgeCopies(proto::PurgeCopiesRequest request) {
+  CO_ASSIGN_OR_RETURN(auto parts, monitor_.groups().SplitByGroup(std::move(request)));
+  std::vector<Task<absl::StatusOr<MetaResponseOf<proto::PurgeCopiesRequest>>>> calls;
+  for (auto& part : parts) {
+    if (monitor_.IsDown(part.group)) continue;
+    MetaClient& meta = monitor_.groups().group(part.group);
+    calls.push_back(monitor_.Await(part.group, meta.Call(std::move(part.request))));
+  }
+  absl::Status status;
+  for (const auto& response : co_await WhenAll(std::move(calls))) status.Update(response.status());
+  co_return status;
 }
 
 void Reclaimer::FinishBatch(const DeleteBatch& batch) {
@@ -142,41 +157,42 @@ void Reclaimer::FinishBatch(const DeleteBatch& batch) {
   if (is_flushing_ || batch.copy_ids.size() == ReclaimQueue::kMaxBatchSize) has_work_.Set();
 }
 
-Task<void> Reclaimer::PollMetadata() {
+Task<void> Reclaimer::PollMetadata(MetaClient& meta) {
+  std::string spare_page_token;
   while (true) {
     // A poll lists the queued tombstones again, so its cost grows with the queue.
     const double listing_s = static_cast<double>(queue_.copy_count()) / kRelistedCopiesPerSecond;
     co_await became_idle_.WaitFor(FromSeconds(listing_s));
     co_await Sleep(kPollInterval);
-    absl::Status status = co_await ReclaimDeferredSpares();
-    status.Update(co_await LoadTombstones());
+    absl::Status status = co_await ReclaimDeferredSpares(meta, spare_page_token);
+    status.Update(co_await LoadTombstones(meta));
     if (!status.ok()) spdlog::warn("Polling for tombstones failed: {}", status.ToString());
   }
 }
 
-Task<absl::Status> Reclaimer::ReclaimDeferredSpares() {
+Task<absl::Status> Reclaimer::ReclaimDeferredSpares(MetaClient& meta, std::string& page_token) {
   proto::ListSpareStripesRequest list;
-  list.set_page_token(spare_page_token_);
+  list.set_page_token(page_token);
   list.set_limit(kStripesPerPoll);
-  CO_ASSIGN_OR_RETURN(const auto page, co_await meta_.Call(std::move(list)));
-  spare_page_token_ = page.next_page_token();
+  CO_ASSIGN_OR_RETURN(const auto page, co_await meta.Call(std::move(list)));
+  page_token = page.next_page_token();
   if (page.stripe_ids().empty()) co_return absl::OkStatus();
 
   proto::ReclaimSparesRequest request;
   request.set_epoch(directory_.epoch());
   *request.mutable_stripe_ids() = page.stripe_ids();
-  CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await meta.Call(std::move(request)));
   AddTombstones(response.tombstones());
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Reclaimer::LoadTombstones() {
+Task<absl::Status> Reclaimer::LoadTombstones(MetaClient& meta) {
   proto::ListTombstonesRequest request;
   request.set_per_node_limit(kTombstonesPerNodeAndPoll);
   for (NodeId node = 0; node < directory_.topology().node_count(); ++node) {
     if (!directory_.HasSession(node)) request.add_skipped_node_ids(node);
   }
-  co_return co_await meta_.VisitPages(
+  co_return co_await meta.VisitPages(
       std::move(request),
       [this](const proto::ListCopiesResponse& page) { AddTombstones(page.copies()); });
 }

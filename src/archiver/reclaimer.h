@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "archival/reclaim_queue.h"
-#include "client/meta_client.h"
+#include "archiver/group_monitor.h"
 #include "dispatch/control_channel.h"
 #include "net/async.h"
 
@@ -20,7 +20,8 @@ namespace stripeline {
 // class. Used from one event loop. It lives as long as the leadership.
 class Reclaimer {
  public:
-  Reclaimer(MetaClient& meta, ControlChannel& archival_channel, ControlChannel& repair_channel);
+  Reclaimer(GroupMonitor& monitor, ControlChannel& archival_channel,
+            ControlChannel& repair_channel);
 
   // Starts deleting, and polling for tombstones and for stripes whose reclaim was deferred.
   void Start();
@@ -52,11 +53,13 @@ class Reclaimer {
   Task<void> DeleteFromNode(DeleteBatch batch);
   Task<void> PurgeDeletedBatches();
   void FinishBatch(const DeleteBatch& batch);
-  Task<void> PollMetadata();
-  Task<absl::Status> ReclaimDeferredSpares();
-  Task<absl::Status> LoadTombstones();
+  // The tombstones of a group that is down stay, and are listed again when it is back.
+  Task<absl::Status> PurgeCopies(proto::PurgeCopiesRequest request);
+  Task<void> PollMetadata(MetaClient& meta);
+  Task<absl::Status> ReclaimDeferredSpares(MetaClient& meta, std::string& page_token);
+  Task<absl::Status> LoadTombstones(MetaClient& meta);
 
-  MetaClient& meta_;
+  GroupMonitor& monitor_;
   ControlChannel& archival_channel_;
   ControlChannel& repair_channel_;
   const NodeDirectory& directory_;
@@ -68,7 +71,6 @@ class Reclaimer {
   std::deque<DeleteBatch> deleted_batches_;  // Acknowledged by their nodes and not yet purged.
   Event has_deleted_batches_;
   Condition became_idle_;
-  std::string spare_page_token_;
   uint64_t deleted_copy_count_ = 0;
 };
 

@@ -86,7 +86,8 @@ absl::StatusOr<std::vector<proto::JobStatus>> ParseJobHistory(const proto::ListJ
   for (int index = stored.jobs_size() - 1; index >= 0; --index) {
     ASSIGN_OR_RETURN(proto::JobRecord record, ParseJobRecord(stored.jobs(index)));
     record.mutable_selection()->clear_stripes();
-    jobs.push_back(MakeJobStatus(std::move(record), stored.jobs(index).counters(), now_unix_ms));
+    const proto::JobCounters counters = SumJobCounters(record, stored.jobs(index).counters());
+    jobs.push_back(MakeJobStatus(std::move(record), counters, now_unix_ms));
   }
   return jobs;
 }

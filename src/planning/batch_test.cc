@@ -91,6 +91,25 @@ TEST_F(BatchTest, StripesLieInFewRacksAndKeepAMarginAtTwoCrossings) {
   EXPECT_LT(cross_rack_bytes / kBlockLength / stripe_count, 2.1);
 }
 
+TEST_F(BatchTest, MetadataGroupsShareTheLinksAtNoCost) {
+  const double makespan_s = Prepare().solution.makespan_s;
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 4 * blocks_.size());
+  for (size_t index = 0; index < blocks_.size(); ++index) blocks_[index].group = index % 4;
+  const Batch batch = Prepare();
+  EXPECT_LT(batch.solution.makespan_s, 4 * 1.03 * makespan_s);
+  for (const StripeGroup& stripe : batch.stripes) {
+    for (const BlockIndex index : stripe.blocks) ASSERT_EQ(index % 4, stripe.blocks[0] % 4);
+  }
+}
+
+TEST_F(BatchTest, EachSmallMetadataGroupLeavesFewerThanTenBlocks) {
+  blocks_.resize(75);
+  for (size_t index = 0; index < blocks_.size(); ++index) blocks_[index].group = index % 3;
+  const Batch batch = Prepare();
+  EXPECT_EQ(batch.stripes.size(), 6);
+  EXPECT_EQ(batch.skipped.size(), 15);
+}
+
 TEST_F(BatchTest, MarginIsNotBoughtWithSlowReplicasOrCrossings) {
   blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 8000);
   EXPECT_FALSE(Prepare().keeps_rack_margin);

@@ -191,6 +191,14 @@ void BatchEngine::RemoveBlock(BlockIndex index) {
   queue_.RemoveBlock(index);
 }
 
+void BatchEngine::SkipGroup(uint8_t group) {
+  if (queue_.IsGroupSkipped(group)) return;
+  queue_.SkipGroup(group);
+  for (const StripeIndex stripe : queue_.ListOpenStripes()) {
+    if (queue_.IsInSkippedGroup(stripe)) pool_.DropStripe(stripe);
+  }
+}
+
 void BatchEngine::UpdateTopology(const Topology& topology) {
   STRIPELINE_CHECK(topology.node_count() >= topology_.node_count() &&
                    topology.rack_count() >= topology_.rack_count());
@@ -341,7 +349,7 @@ void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_id
     Attempt& attempt = attempts_.at(id);
     attempt.next_hedge_time = now + kHedgeRetryInterval;
     if (attempts_.size() >= options_.max_attempts_in_flight ||
-        queue_.has_removed_block(attempt.stripe))
+        queue_.has_removed_block(attempt.stripe) || queue_.IsInSkippedGroup(attempt.stripe))
       continue;
     const auto hedge = PlanHedge(GetContext(), pool_, attempt.stripe, id, now);
     if (hedge == nullptr) continue;

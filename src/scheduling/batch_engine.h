@@ -88,6 +88,8 @@ class BatchEngine {
   // Takes a deleted or overwritten block out of the batch. Its stripe's other blocks are grouped
   // again. An attempt in flight is left to fail or commit.
   void RemoveBlock(BlockIndex index);
+  // The same for all blocks of a metadata group that is down. They are left to a later batch.
+  void SkipGroup(uint8_t group);
 
   // Takes over new racks and nodes, node states, link rates and shares. `topology` extends the
   // earlier one. If a budget falls below what is granted, the next Poll() decreases rates.

@@ -29,12 +29,14 @@ constexpr uint32_t kBlockLength = 256 * kKiB;
 class EngineDriver {
  public:
   EngineDriver(size_t block_count, const EngineOptions& options = {},
-               uint64_t free_bytes = kUnlimitedBytes) {
+               uint64_t free_bytes = kUnlimitedBytes, uint8_t group_count = 1) {
     const ReplicaPlacer placer(topology, {});
     std::vector<Block> blocks;
     blocks.reserve(block_count);
     for (uint64_t seed = 0; seed < block_count; ++seed) {
-      blocks.push_back({.length = kBlockLength, .holders = *placer.ChooseReplicas(seed, 1)});
+      blocks.push_back({.length = kBlockLength,
+                        .holders = *placer.ChooseReplicas(seed, 1),
+                        .group = static_cast<uint8_t>(seed % group_count)});
     }
     for (NodeId node = 0; node < topology.node_count(); ++node) {
       topology.SetNodeState(node, {.free_bytes = free_bytes});
@@ -449,6 +451,30 @@ TEST(BatchEngineTest, RegroupsTheOtherBlocksOfRemovedOnes) {
   EXPECT_EQ(driver.archived_blocks.size(), 490);
   EXPECT_EQ(*driver.archived_blocks.begin(), 10);
   EXPECT_EQ(driver.CountSkipped("deleted"), 10);
+}
+
+TEST(BatchEngineTest, StripesStayInOneGroupAndASkippedGroupHoldsUpNoOther) {
+  constexpr uint8_t kGroupCount = 3;
+  EngineDriver driver(3000, {}, kUnlimitedBytes, kGroupCount);
+  driver.RunFor(2s);
+  // Ten of each of two groups, so their other blocks are grouped again together.
+  for (BlockIndex index = 0; index < 3000; ++index) {
+    if (index % 300 < 2 && !driver.archived_blocks.contains(index))
+      driver.engine->RemoveBlock(index);
+  }
+  driver.engine->SkipGroup(2);
+  const size_t earlier_count = driver.admissions.size();
+  driver.RunFor(1h);
+  ASSERT_TRUE(driver.engine->is_finished());
+  for (size_t position = 0; position < driver.admissions.size(); ++position) {
+    const auto& members = driver.admissions[position].stripe.blocks;
+    for (const BlockIndex index : members) ASSERT_EQ(index % kGroupCount, members[0] % kGroupCount);
+    EXPECT_TRUE(position < earlier_count || members[0] % kGroupCount != 2);
+  }
+  const auto skipped_group_count = std::ranges::count_if(
+      driver.archived_blocks, [](BlockIndex index) { return index % kGroupCount == 2; });
+  EXPECT_EQ(skipped_group_count + driver.CountSkipped(kGroupDownReason), 1000);
+  EXPECT_GE(driver.archived_blocks.size() - skipped_group_count, 1980);
 }
 
 TEST(BatchEngineTest, AvoidsANodeFromWhenItIsReportedDead) {

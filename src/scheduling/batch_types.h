@@ -51,6 +51,9 @@ struct AttemptFailure {
 };
 
 // The blocks that stay replicated for one reason.
+// The SkipSummary::reason of BatchEngine::SkipGroup().
+inline constexpr const char* kGroupDownReason = "metadata-group-down";
+
 struct SkipSummary {
   std::string reason;  // A stable name, such as "remainder".
   std::string detail;  // The cause of the latest one.

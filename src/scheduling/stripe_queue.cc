@@ -66,7 +66,7 @@ void StripeQueue::Commit(StripeIndex stripe) {
 }
 
 void StripeQueue::Requeue(StripeIndex stripe) {
-  if (stripes_[stripe].has_removed_block) {
+  if (stripes_[stripe].has_removed_block || IsInSkippedGroup(stripe)) {
     DissolveStripe(stripe);
     return;
   }
@@ -79,7 +79,7 @@ void StripeQueue::RetryLater(StripeIndex stripe, const std::string& cause, bool 
                              TimePoint now) {
   StripeRecord& record = stripes_[stripe];
   last_failure_cause_ = cause;
-  if (record.has_removed_block) {
+  if (record.has_removed_block || IsInSkippedGroup(stripe)) {
     DissolveStripe(stripe);
   } else if (counts && ++record.failure_count >= kMaxFailureCount) {
     SkipFailedStripe(stripe, cause);
@@ -113,6 +113,20 @@ void StripeQueue::RemoveBlock(BlockIndex index) {
   }
   stripes_[stripe].has_removed_block = true;
   if (stripes_[stripe].state == StripeState::kWaiting) DissolveStripe(stripe);
+}
+
+void StripeQueue::SkipGroup(uint8_t group) {
+  skipped_groups_[group] = true;
+  for (StripeIndex stripe = 0; stripe < stripes_.size(); ++stripe) {
+    if (stripes_[stripe].state == StripeState::kWaiting && IsInSkippedGroup(stripe)) {
+      DissolveStripe(stripe);
+    }
+  }
+  std::erase_if(ungrouped_, [&](BlockIndex index) {
+    if (blocks_[index].group != group) return false;
+    SkipBlockOfSkippedGroup(index);
+    return true;
+  });
 }
 
 bool StripeQueue::NeedsRegrouping(size_t waiting_stripe_count) const {
@@ -252,7 +266,9 @@ void StripeQueue::DissolveStripe(StripeIndex stripe) {
   FinishStripe(stripe);
   for (const BlockIndex index : groups_[stripe].blocks) {
     block_stripes_[index] = kNoStripe;
-    if (options_.striping.policy == StripePolicy::kList) {
+    if (IsInSkippedGroup(stripe)) {
+      SkipBlockOfSkippedGroup(index);
+    } else if (options_.striping.policy == StripePolicy::kList) {
       SkipBlock(index, "incomplete-stripe", "another block of the listed stripe is unavailable");
     } else if (block_outcomes_[index] == kPending) {
       ungrouped_.push_back(index);
@@ -284,6 +300,12 @@ void StripeQueue::SkipBlock(BlockIndex index, const std::string& reason,
   ++summary->block_count;
   summary->bytes += blocks_[index].length;
   block_outcomes_[index] = static_cast<uint8_t>(summary - skipped_.begin() + 1);
+}
+
+void StripeQueue::SkipBlockOfSkippedGroup(BlockIndex index) {
+  static const std::string kReason = kGroupDownReason;
+  static const std::string kDetail = "the block's metadata group did not answer";
+  SkipBlock(index, kReason, kDetail);
 }
 
 bool StripeQueue::HasLiveHolder(BlockIndex index) const {

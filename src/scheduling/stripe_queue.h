@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/ids.h"
 #include "planning/batch.h"
 #include "scheduling/batch_types.h"
 
@@ -42,6 +44,12 @@ class StripeQueue {
   void UpdateBlock(BlockIndex index, const Block& block);
   // The block's stripe is dissolved now, or when the caller returns it.
   void RemoveBlock(BlockIndex index);
+  // Skips the group's blocks: now, or when the caller returns their stripe.
+  void SkipGroup(uint8_t group);
+  bool IsGroupSkipped(uint8_t group) const { return skipped_groups_[group]; }
+  bool IsInSkippedGroup(StripeIndex stripe) const {
+    return IsGroupSkipped(blocks_[groups_[stripe].blocks.front()].group);
+  }
   // Returns whether the ungrouped blocks are many, or a large part of the work that is left.
   // Waiting gives better stripes, but one that needs a slow link must not come last.
   bool NeedsRegrouping(size_t waiting_stripe_count) const;
@@ -92,6 +100,7 @@ class StripeQueue {
   void DissolveStripe(StripeIndex stripe);
   void SkipFailedStripe(StripeIndex stripe, const std::string& cause);
   void SkipBlock(BlockIndex index, const std::string& reason, const std::string& detail);
+  void SkipBlockOfSkippedGroup(BlockIndex index);
   bool HasLiveHolder(BlockIndex index) const;
 
   const Topology* topology_;
@@ -105,6 +114,7 @@ class StripeQueue {
   std::vector<std::deque<StripeIndex>> queues_;  // May hold finished stripes.
   std::multimap<TimePoint, StripeIndex> retries_;
   std::vector<BlockIndex> ungrouped_;
+  std::bitset<kMaxGroupCount> skipped_groups_;
   bool has_new_ungrouped_ = false;
   size_t queued_count_ = 0;
   size_t open_count_ = 0;

@@ -95,6 +95,11 @@ absl::StatusOr<Forecast> RunModel(ForecastRequest request) {
   const double factor = is_sample ? static_cast<double>(request.batch_bytes) /
                                         static_cast<double>(SumLengths(request.blocks))
                                   : 1;
+  // A sample stands for one metadata group. Divided among all, it would group far worse than they
+  // do.
+  if (is_sample) {
+    for (Block& block : request.blocks) block.group = 0;
+  }
   if (request.window) request.engine.window = FromSeconds(ToSeconds(*request.window) / factor);
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(request.topology), std::move(request.blocks),

@@ -17,7 +17,7 @@ inline constexpr int kMaxPiecesPerRack = 4;
 // With at most this many pieces in a rack, a stripe survives one more loss after that of a rack.
 inline constexpr int kPreferredPiecesPerRack = 3;
 
-// What stripe policies and planners know of a block: 20 bytes. The caller keeps its own IDs in a
+// What stripe policies and planners know of a block: 24 bytes. The caller keeps its own IDs in a
 // parallel array.
 struct Block {
   uint32_t length = 0;
@@ -25,6 +25,7 @@ struct Block {
   float read_rate = 0;
   // Distinct nodes with a usable replica. kNoNode marks an unused entry, at any position.
   ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
+  uint8_t group = 0;  // The metadata group. The members of a stripe have the same.
 };
 
 // Returns whether an entry of Block::holders can be read.

@@ -232,7 +232,10 @@ std::vector<double> BalanceSourceRacks(const LocalityInput& input, std::span<Str
     for (const BlockIndex index : stripe.blocks) bytes += input.block(index).length;
     return bytes * (stripe.alternate_rack == kNoRack ? kOneCoreWeight : kTwoCoreWeight);
   };
-  for (const StripeGroup& stripe : stripes) loads[stripe.source_rack] += get_load(stripe);
+  for (const StripeGroup& stripe : stripes) {
+    // The leftovers of an earlier metadata group have no core rack.
+    if (stripe.source_rack != kNoRack) loads[stripe.source_rack] += get_load(stripe);
+  }
   for (StripeGroup& stripe : stripes) {
     if (stripe.alternate_rack == kNoRack) continue;
     const double load = get_load(stripe);
@@ -265,21 +268,23 @@ std::vector<BlockIndex> GroupBySource(const LocalityInput& input,
 std::vector<BlockIndex> GroupByLocality(const LocalityInput& input,
                                         std::span<const BlockIndex> indexes,
                                         std::vector<StripeGroup>& stripes) {
+  const size_t earlier_count = stripes.size();
   std::vector<BlockIndex> ungrouped = GroupBySource(input, indexes, stripes);
+  const std::span added = std::span(stripes).subspan(earlier_count);
   const auto lacks_second_core = [&](const StripeGroup& stripe) {
     return stripe.alternate_rack == kNoRack &&
            input.AllowsTwoCores(input.GetRacks(stripe.blocks.front()), stripe.source_rack);
   };
-  const auto one_core_count = std::ranges::count_if(stripes, lacks_second_core);
+  const auto one_core_count = std::ranges::count_if(added, lacks_second_core);
   if (static_cast<double>(one_core_count) <=
-      kMaxOneCoreFraction * static_cast<double>(stripes.size())) {
+      kMaxOneCoreFraction * static_cast<double>(added.size())) {
     return ungrouped;
   }
-  for (const StripeGroup& stripe : stripes) {
+  for (const StripeGroup& stripe : added) {
     if (!lacks_second_core(stripe)) continue;
     ungrouped.insert(ungrouped.end(), stripe.blocks.begin(), stripe.blocks.end());
   }
-  std::erase_if(stripes, lacks_second_core);
+  stripes.resize(stripes.size() - std::ranges::remove_if(added, lacks_second_core).size());
   return GroupBySource(input, GroupByRackPairs(input, std::move(ungrouped), stripes), stripes);
 }
 

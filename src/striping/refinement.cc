@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -261,22 +262,40 @@ class Refiner {
   double price_time_s_ = 0;  // The time of an uplink whose price is 1.
 };
 
+// A part lies in one metadata group. Those of the largest group come first.
+std::vector<std::vector<StripeGroup>> SplitIntoParts(const LocalityInput& input,
+                                                     std::span<const StripeGroup> stripes) {
+  std::vector<std::vector<StripeGroup>> group_stripes;
+  for (const StripeGroup& stripe : stripes) {
+    const size_t group = input.block(stripe.blocks.front()).group;
+    if (group >= group_stripes.size()) group_stripes.resize(group + 1);
+    group_stripes[group].push_back(stripe);
+  }
+  std::ranges::sort(group_stripes, std::greater(), &std::vector<StripeGroup>::size);
+  std::vector<std::vector<StripeGroup>> parts;
+  for (const std::vector<StripeGroup>& members : group_stripes) {
+    const size_t first_part = parts.size();
+    const size_t part_count = (members.size() + kMaxPartSize - 1) / kMaxPartSize;
+    parts.resize(first_part + part_count);
+    for (size_t index = 0; index < members.size(); ++index) {
+      parts[first_part + (index % part_count)].push_back(members[index]);
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::optional<std::vector<StripeGroup>> RefineStripes(const LocalityInput& input,
                                                       std::span<const StripeGroup> stripes) {
   if (stripes.empty()) return std::nullopt;
-  const size_t part_count = (stripes.size() + kMaxPartSize - 1) / kMaxPartSize;
   const size_t max_sweep_count = std::clamp<size_t>(
       kMaxProposalCount / (kProposalsPerStripe * stripes.size()), 1, kMaxSweepCount);
   std::vector<StripeGroup> refined;
-  for (size_t part = 0; part < part_count; ++part) {
-    std::vector<StripeGroup> groups;
-    for (size_t index = part; index < stripes.size(); index += part_count)
-      groups.push_back(stripes[index]);
+  for (const std::vector<StripeGroup>& groups : SplitIntoParts(input, stripes)) {
     Refiner refiner(input, groups);
     const double time_fraction = refiner.Search(max_sweep_count);
-    if (part == 0 && time_fraction > 1 - kMinGainFraction) return std::nullopt;
+    if (refined.empty() && time_fraction > 1 - kMinGainFraction) return std::nullopt;
     for (size_t index = 0; index < groups.size(); ++index)
       refined.push_back(refiner.GetGroup(index));
   }

@@ -25,15 +25,17 @@ absl::Status CheckHolders(const Topology& topology, std::span<const Block> block
   return absl::OkStatus();
 }
 
-// Returns the blocks that have a live holder, and reports the others.
-std::vector<BlockIndex> ListReadableBlocks(const Topology& topology, std::span<const Block> blocks,
-                                           std::vector<SkippedBlock>& skipped) {
-  std::vector<BlockIndex> readable;
-  readable.reserve(blocks.size());
+// Returns the blocks that have a live holder, by group, and reports the others.
+std::vector<std::vector<BlockIndex>> ListReadableBlocks(const Topology& topology,
+                                                        std::span<const Block> blocks,
+                                                        std::vector<SkippedBlock>& skipped) {
+  std::vector<std::vector<BlockIndex>> readable;
   for (BlockIndex index = 0; index < blocks.size(); ++index) {
     if (std::ranges::any_of(blocks[index].holders,
                             [&](NodeId holder) { return IsLiveHolder(topology, holder); })) {
-      readable.push_back(index);
+      const size_t group = blocks[index].group;
+      if (group >= readable.size()) readable.resize(group + 1);
+      readable[group].push_back(index);
     } else {
       skipped.push_back({.block = index, .reason = SkipReason::kNoLiveReplica});
     }
@@ -106,17 +108,18 @@ absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const 
   if (options.policy == StripePolicy::kList) {
     RETURN_IF_ERROR(AddListedStripes(blocks.size(), options, striping));
   } else {
-    std::vector<BlockIndex> indexes = ListReadableBlocks(topology, blocks, striping.skipped);
-    striping.stripes.reserve(indexes.size() / kStripeBlockCount);
-    if (options.policy == StripePolicy::kRandom) SeededRandom(options.seed).Shuffle(indexes);
-    if (options.policy == StripePolicy::kLocality) {
-      const LocalityInput input(topology, link_rates, blocks, options);
-      if (options.recombines) {
-        indexes = GroupForRecombination(input, std::move(indexes), striping.stripes);
+    striping.stripes.reserve(blocks.size() / kStripeBlockCount);
+    for (auto& indexes : ListReadableBlocks(topology, blocks, striping.skipped)) {
+      if (options.policy == StripePolicy::kRandom) SeededRandom(options.seed).Shuffle(indexes);
+      if (options.policy == StripePolicy::kLocality) {
+        const LocalityInput input(topology, link_rates, blocks, options);
+        if (options.recombines) {
+          indexes = GroupForRecombination(input, std::move(indexes), striping.stripes);
+        }
+        indexes = GroupByLocality(input, indexes, striping.stripes);
       }
-      indexes = GroupByLocality(input, indexes, striping.stripes);
+      GroupConsecutiveBlocks(indexes, striping);
     }
-    GroupConsecutiveBlocks(indexes, striping);
   }
   SkipStripesThatFreeNoSpace(blocks, striping);
   return striping;

@@ -41,8 +41,9 @@ struct Striping {
   std::vector<SkippedBlock> skipped;
 };
 
-// Groups `blocks` into stripes. `link_rates` holds the bytes per second that archival can use,
-// indexed by LinkId. Only kLocality sets the racks of a StripeGroup. Deterministic.
+// Groups `blocks` into stripes, each within one Block::group. `link_rates` holds the bytes per
+// second that archival can use, indexed by LinkId. Only kLocality sets the racks of a StripeGroup.
+// Deterministic.
 //
 // Returns InvalidArgument if a listed stripe names an unknown block or a block twice.
 absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const double> link_rates,
