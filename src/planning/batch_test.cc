@@ -110,6 +110,18 @@ TEST_F(BatchTest, EachSmallMetadataGroupLeavesFewerThanTenBlocks) {
   EXPECT_EQ(batch.skipped.size(), 15);
 }
 
+TEST_F(BatchTest, EachMetadataGroupRecombinesItsOwnBlocks) {
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 16000);
+  for (size_t index = 0; index < blocks_.size() / 2; ++index) blocks_[index].group = 1;
+  const Batch batch = Prepare();
+  EXPECT_EQ(batch.stripes.size(), 1600);
+  for (const StripeGroup& stripe : batch.stripes) {
+    for (const BlockIndex index : stripe.blocks) {
+      ASSERT_EQ(blocks_[index].group, blocks_[stripe.blocks[0]].group);
+    }
+  }
+}
+
 TEST_F(BatchTest, MarginIsNotBoughtWithSlowReplicasOrCrossings) {
   blocks_ = PlaceBlocks(topology_, PlacementPolicy::kTwoRack, 8000);
   EXPECT_FALSE(Prepare().keeps_rack_margin);

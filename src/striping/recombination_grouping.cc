@@ -219,6 +219,7 @@ std::vector<BlockIndex> GroupForRecombination(const LocalityInput& input,
   std::vector<bool> is_slow = FindSlowRacks(input, indexes);
   if (std::ranges::count(is_slow, true) < 2) return indexes;
 
+  const size_t earlier_count = stripes.size();
   RecombinationGrouper grouper(input, std::move(is_slow), stripes);
   std::vector<BlockIndex> candidates;
   std::ranges::copy_if(indexes, std::back_inserter(candidates),
@@ -234,7 +235,7 @@ std::vector<BlockIndex> GroupForRecombination(const LocalityInput& input,
   }
 
   std::vector<bool> is_grouped(size_t{std::ranges::max(indexes)} + 1);
-  for (const StripeGroup& stripe : stripes) {
+  for (const StripeGroup& stripe : std::span(stripes).subspan(earlier_count)) {
     for (const BlockIndex index : stripe.blocks) is_grouped[index] = true;
   }
   std::erase_if(indexes, [&](BlockIndex index) { return is_grouped[index]; });
