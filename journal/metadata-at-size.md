@@ -1,0 +1,41 @@
+# One metadata group under sustained writes
+
+## Problem
+
+Earlier tests read compacted tables, and never wrote to a large store. Reading RocksDB's source and ours showed four walls:
+
+| Wall | Change | Not chosen |
+|---|---|---|
+| RocksDB stalls writes at 64 GiB of compaction debt. All voters would stall together, and each count as a hung disk. | Its stalls are off. The writer spaces its entries once its own debt exceeds the size of its tables or 64 GiB, or level 0 has 24 files. | A longer disk timeout: a hung disk would block writes for as long |
+| Indexes and filters were all in memory: 30 GB at 10 billion objects, and twice that during a catch-up | They are partitioned, and in the cache | Caching whole indexes: an old store would read a megabyte for a lookup |
+| The log was trimmed during a checkpoint's transfer, so a large replica copied checkpoints forever | The replica pins the log on all voters until it has caught up. A pin expires, and holds at most the size of the tables, or 1 GiB. | A pin for each checkpoint: it would miss the verification, the replay and a change of writer |
+| Each backup copied everything | `--base` hard-links the tables whose name, size and last 16 KiB match, and asks the same voter | Chains of deltas: a restore would need every one. A backup still reads all its tables to verify them. |
+
+The first incremental backup shared nothing, because the copy compacted its tables while it was being verified. Its saving was not measured at size.
+etcd also starts by `vfork` now, since a `fork` copies the cache's page tables on the event loop.
+
+## Fifteen minutes of random writes
+
+The question for separate machines: do compactions keep up when the tables exceed memory? Five eight-core voters, each limited to 4 GiB with its etcd and page
+cache, as in [reads-beside-writes.md](reads-beside-writes.md). **130 million objects, not a billion:** the disks had 24 GB. They took 90 s to load, at 89 bytes each,
+and opened in 0.1 s. 35,000 PUTs/s of new random keys and 30,000 GETs/s were offered, and every answer was right. One run, with `log_retention = "128MiB"`.
+
+| Minutes | PUTs/s | PUT p99 | GET p99, ms | What else ran |
+|---|---|---|---|---|
+| 1 to 6 | 35,000 | 0.13 to 0.37 s | 32 to 47 | |
+| 7 to 9 | 34,200 to 35,000 | 0.9 to 2.5 s | 56 to 67 | Compactions into the last level, judging by the CPU time |
+| 10 to 13 | 24,500 to 29,300 | The backlog grows to a minute | 82 to 1,400 | An emptied voter copied 13.4 GB in 130 s, replayed the log in 69 s, and rejoined. One checkpoint sufficed. |
+| 14 and 15 | 31,000 | It grows on | 84 to 97 | |
+| Afterwards, one at a time, in closed loops | 30,500 | 0.25 s | 105, at 89,000 GETs/s | |
+
+The debt stayed under a quarter of its limit, so the writer never slowed itself: that path has only a unit test. No voter was taken for stalled. A new object added 112 bytes.
+
+**CPU time binds, not the disk.** Compactions kept three to five threads busy, more than half of that in ZSTD, and followers had 15 to 19 runnable threads. Wrong guess: that
+prefetches were failing and the writer's loop was reading the disk; a profile showed 7% in reads. etcd grew to 1.7 GB, and so took half of the page cache.
+Next to try: a faster ZSTD level, a lower priority for compactions and lookups than for the apply, and keeping the entries out of etcd.
+
+## Projection
+
+At a billion objects the tables have one more level, and their filters and indexes, about 2 GB, no longer fit in 4 GiB beside etcd. A PUT then reads the disk once and a GET
+up to six times, and voters should have 16 GiB. The catch-up ran at 100 MB/s, which is an hour at 4 billion objects. That sets the size of a group:
+10 groups for 40 billion objects, and 250 for a trillion.
