@@ -19,8 +19,9 @@ AGGREGATIONS: dict[str, Callable[[list[float]], float]] = {
 
 
 def evaluate_term(term: str, metrics: str) -> bool:
-    """Evaluates PromQL of the form `max|min|sum|count(METRIC{LABELS}) < NUMBER`."""
-    match = re.fullmatch(r"(max|min|sum|count)\((\w+)(\{.*\})?\) < (\d+)", term.strip())
+    """Evaluates, for one group, `max|min|sum|count by (group) (METRIC{LABELS}) < NUMBER`."""
+    pattern = r"(max|min|sum|count) by \(group\) \((\w+)(\{.*\})?\) < (\d+)"
+    match = re.fullmatch(pattern, term.strip())
     assert match, f"unsupported {term=}"
     labels = re.escape(match[3]) if match[3] else r"(?:\{.*\})?"
     samples = list(map(float, re.findall(rf"^{match[2]}{labels} (\S+)$", metrics, re.MULTILINE)))
