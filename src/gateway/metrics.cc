@@ -38,11 +38,16 @@ GatewayMetrics::GatewayMetrics(const MetricFactory& factory)
           "replaced_replicas_total",
           "Appends repeated in a new block because a replica failed or lagged")) {}
 
-void GatewayMetrics::RecordRequest(const std::string& operation, int status_code,
-                                   Duration duration) {
-  requests.Add({{"operation", operation}, {"status", std::to_string(status_code)}}).Increment();
-  request_durations.Add({{"operation", operation}}, GetDurationBoundaries())
-      .Observe(ToSeconds(duration));
+void RequestRecorder::RecordRequest(std::string_view operation, int status_code, Duration duration) {
+  Series& series = series_[{operation, status_code}];
+  if (series.count == nullptr) {
+    prometheus::Labels labels = {{"operation", std::string(operation)}};
+    series.durations = &metrics_.request_durations.Add(labels, GetDurationBoundaries());
+    labels["status"] = std::to_string(status_code);
+    series.count = &metrics_.requests.Add(labels);
+  }
+  series.count->Increment();
+  series.durations->Observe(ToSeconds(duration));
 }
 
 }  // namespace stripeline::gateway

@@ -22,7 +22,7 @@ Task<void> S3Service::Handle(HttpExchange& exchange) {
   const TimePoint start_time = Clock::now();
   ++last_request_id_.low;
   Call call{.exchange = exchange, .backend = backend_, .request_id = last_request_id_.ToHex()};
-  std::string operation = "Invalid";
+  std::string_view operation = "Invalid";
   if (const absl::Status status = co_await Dispatch(call, operation); !status.ok()) {
     const S3Error error = ToS3Error(status);
     if (IsServerFailure(error)) {
@@ -35,10 +35,10 @@ Task<void> S3Service::Handle(HttpExchange& exchange) {
     call.status_code = error.status_code;
   }
   if (call.status_code == 0) co_return;  // It was not admitted.
-  backend_.metrics().RecordRequest(operation, call.status_code, Clock::now() - start_time);
+  recorder_.RecordRequest(operation, call.status_code, Clock::now() - start_time);
 }
 
-Task<absl::Status> S3Service::Dispatch(Call& call, std::string& operation) {
+Task<absl::Status> S3Service::Dispatch(Call& call, std::string_view& operation) {
   const HttpRequest& request = call.exchange.request();
   CO_ASSIGN_OR_RETURN(const Target signed_target, ParseTarget(request.target));
   call.target = signed_target;

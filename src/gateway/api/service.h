@@ -1,6 +1,6 @@
 #pragma once
 
-#include <string>
+#include <string_view>
 
 #include "gateway/api/call.h"
 #include "gateway/api/key_cache.h"
@@ -17,12 +17,13 @@ class S3Service {
 
  private:
   // Sets `operation` once it is known.
-  Task<absl::Status> Dispatch(Call& call, std::string& operation);
+  Task<absl::Status> Dispatch(Call& call, std::string_view& operation);
   // Sets the key and the signatures of `call`.
   Task<absl::Status> Authenticate(Call& call, const Target& signed_target);
 
   Backend& backend_;
   KeyCache& keys_;
+  RequestRecorder recorder_{backend_.metrics()};
   Authenticator authenticator_;
   RawId last_request_id_ = RawId::Generate();
 };

@@ -31,6 +31,9 @@ constexpr int kMaxUnsentBytes = 256 * kKiB;
 // Closing a socket with unread input resets it, which can discard the response at the client. So
 // input is discarded for this long first.
 constexpr Duration kLingerTimeout = 2s;
+// For the admission limit, a client counts as connected for this long after it was seen to be. That
+// saves two system calls for a fast request.
+constexpr Duration kAbandonCheckInterval = 10ms;
 
 std::string FormatHeader(const HttpResponse& response, bool keep_alive, bool accepts_chunks) {
   const auto status = static_cast<http::status>(response.status_code);
@@ -105,7 +108,7 @@ class Connection final : public HttpExchange {
   }
 
   Task<absl::Status> SendResponse(HttpResponse response) override {
-    if (slot_) admission_.RecordOutcome(IsAbandoned());
+    if (slot_) admission_.RecordOutcome(IsAbandonedSinceAdmission());
     slot_.reset();
     // botocore misparses the next response unless an empty body also gets its 100 Continue.
     if (parser_->is_done()) CO_RETURN_IF_ERROR(co_await SendContinue());
@@ -132,16 +135,21 @@ class Connection final : public HttpExchange {
   Task<bool> Admit(std::string access_key) override {
     entry_.MarkBusy(std::move(access_key));
     if (!entry_.IsAdmitted()) co_return false;
+    admission_start_time_ = Clock::now();
     if (IsAbandoned()) {
       admission_.RecordOutcome(/*was_abandoned=*/true);
       co_return false;
     }
-    if (co_await slot_.emplace(admission_).Acquire()) co_return !IsAbandoned();
+    if (co_await slot_.emplace(admission_).Acquire()) co_return !IsAbandonedSinceAdmission();
     slot_.reset();
     (co_await SendResponse(
          MakeErrorResponse(503, "SlowDown", "the gateway is overloaded; retry later")))
         .IgnoreError();
     co_return false;
+  }
+
+  bool IsAbandonedSinceAdmission() {
+    return Clock::now() - admission_start_time_ >= kAbandonCheckInterval && IsAbandoned();
   }
 
   ErrorCode ParseBufferedInput() {
@@ -263,6 +271,7 @@ class Connection final : public HttpExchange {
   const HttpLimits& limits_;
   AdmissionQueue& admission_;
   std::optional<AdmissionQueue::Slot> slot_;  // From the admission until the response starts.
+  TimePoint admission_start_time_;
   beast::flat_buffer input_{2 * kChunkReadBytes};
   std::optional<RequestParser> parser_;
   TransferAllowance allowance_{limits_};
