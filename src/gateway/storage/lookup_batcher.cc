@@ -12,8 +12,7 @@
 namespace stripeline::gateway {
 namespace {
 
-// A lookup waits no longer for the batch in flight, whose member may be distant or stalled.
-constexpr Duration kMaxQueueTime = 1ms;
+constexpr int kLatencySampleDivisor = 8;
 // The tag and the length of an entry.
 constexpr size_t kEntryOverheadBytes = 3;
 
@@ -42,7 +41,7 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
     }
     queue_.push_back(&lookup);
     queued_bytes_ += request_bytes;
-    if (in_flight_count_ == 0) batch = TakeBatch();
+    if (batch.empty() && IsBatchDue()) batch = TakeBatch();
     is_first_in_queue = queue_.size() == 1;
   }
   if (!batch.empty()) SpawnNow(lookup.executor, SendBatches(meta, std::exchange(batch, {})));
@@ -56,8 +55,14 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
   co_return *std::move(lookup.result);
 }
 
+bool LookupBatcher::IsBatchDue() const {
+  return in_flight_count_ == 0 || Clock::now() - send_time_ >= latency_ / kBatchesPerRoundTrip;
+}
+
 LookupBatcher::Batch LookupBatcher::TakeBatch() {
-  if (!queue_.empty()) ++in_flight_count_;
+  if (queue_.empty()) return {};
+  ++in_flight_count_;
+  send_time_ = Clock::now();
   queued_bytes_ = 0;
   return std::exchange(queue_, {});
 }
@@ -65,11 +70,15 @@ LookupBatcher::Batch LookupBatcher::TakeBatch() {
 Task<void> LookupBatcher::SendBatches(MetaClient& meta, Batch batch) {
   const Executor executor = co_await asio::this_coro::executor;
   while (!batch.empty()) {
+    const TimePoint start_time = Clock::now();
     co_await SendBatch(meta, batch);
+    const Duration sample =
+        std::min(Clock::now() - start_time, kBatchesPerRoundTrip * kMaxQueueTime);
     WakeCallers(executor, std::move(batch));
     const std::scoped_lock lock(mutex_);
     --in_flight_count_;
-    batch = TakeBatch();
+    latency_ += (sample - latency_) / kLatencySampleDivisor;
+    batch = IsBatchDue() ? TakeBatch() : Batch();
   }
 }
 

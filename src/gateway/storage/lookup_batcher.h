@@ -9,13 +9,18 @@
 namespace stripeline::gateway {
 
 // Sends a gateway process's object lookups to one metadata group in batches. Those that arrive
-// while one batch is in flight share the next, which starts after their arrival, so each stays
+// shortly after a batch has left share the next, which starts after their arrival, so each stays
 // linearizable. An idle gateway sends a lookup at once, from the caller's thread. See
 // journal/batched-lookups.md.
 //
 // Thread-safe. It must outlive the callers' event loops.
 class LookupBatcher {
  public:
+  // A lookup waits no longer for the next batch, whatever the round trip.
+  static constexpr Duration kMaxQueueTime = 1ms;
+  // Batches start this many times per round trip, so they grow when the metadata is busy.
+  static constexpr int kBatchesPerRoundTrip = 5;
+
   // As meta.Call(request). `meta` belongs to the caller's loop, and may carry other loops' lookups.
   Task<absl::StatusOr<proto::LookupObjectResponse>> LookUp(MetaClient& meta,
                                                            proto::LookupObjectRequest request);
@@ -24,7 +29,8 @@ class LookupBatcher {
   struct PendingLookup;
   using Batch = std::vector<PendingLookup*>;
 
-  // Requires `mutex_`. A result that is not empty must be passed to SendBatches.
+  // Both require `mutex_`. A batch that is not empty must be passed to SendBatches.
+  bool IsBatchDue() const;
   Batch TakeBatch();
   // Also sends the batches that form meanwhile.
   Task<void> SendBatches(MetaClient& meta, Batch batch);
@@ -35,6 +41,8 @@ class LookupBatcher {
   Batch queue_;
   size_t queued_bytes_ = 0;
   int in_flight_count_ = 0;
+  TimePoint send_time_;                                      // Of the last batch.
+  Duration latency_ = kBatchesPerRoundTrip * kMaxQueueTime;  // A moving average of the round trip.
 };
 
 }  // namespace stripeline::gateway

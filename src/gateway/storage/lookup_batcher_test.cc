@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -51,25 +52,34 @@ class LookupBatcherTest : public testing::Test {
     return is_batch ? response.SerializeAsString() : response.results(0).SerializeAsString();
   }
 
+  // How the lookups are divided depends on the time between their arrivals.
+  void ExpectBatches(int lookup_count, int max_batch_size) const {
+    EXPECT_EQ(std::reduce(request_sizes_.begin(), request_sizes_.end()), lookup_count);
+    EXPECT_THAT(request_sizes_, testing::Each(testing::Le(max_batch_size)));
+    EXPECT_THAT(request_sizes_, testing::Contains(testing::Gt(1)));
+  }
+
   int max_result_count_ = 1000;
   std::vector<int> request_sizes_;
   FakeCluster cluster_{{}, std::bind_front(&LookupBatcherTest::ServeMeta, this)};
 };
 
 TEST_F(LookupBatcherTest, LookupsThatArriveDuringOneShareALaterRequest) {
-  LookUpKeys(/*count=*/41, /*cluster_version=*/3);
-  EXPECT_THAT(request_sizes_, testing::ElementsAre(1, 32, 8));
+  LookUpKeys(/*count=*/1000, /*cluster_version=*/3);
+  ExpectBatches(/*lookup_count=*/1000, /*max_batch_size=*/32);
 }
 
 TEST_F(LookupBatcherTest, BatchesOfLongKeysStayShortQueries) {
-  LookUpKeys(/*count=*/7, /*cluster_version=*/3, /*key_bytes=*/600);
-  EXPECT_THAT(request_sizes_, testing::ElementsAre(1, 3, 3));
+  LookUpKeys(/*count=*/100, /*cluster_version=*/3, /*key_bytes=*/600);
+  ExpectBatches(/*lookup_count=*/100, /*max_batch_size=*/3);
 }
 
 TEST_F(LookupBatcherTest, LookupsBeyondTheEndOfAResponseAreRepeatedAlone) {
   max_result_count_ = 2;
-  LookUpKeys(/*count=*/5, /*cluster_version=*/3);
-  EXPECT_THAT(request_sizes_, testing::ElementsAre(1, 4, 1, 1));
+  LookUpKeys(/*count=*/100, /*cluster_version=*/3);
+  EXPECT_THAT(request_sizes_, testing::Contains(testing::Gt(2)));
+  const auto add_answered = [](int sum, int size) { return sum + std::min(size, 2); };
+  EXPECT_EQ(std::accumulate(request_sizes_.begin(), request_sizes_.end(), 0, add_answered), 100);
 }
 
 TEST_F(LookupBatcherTest, NothingIsBatchedUntilTheClusterIsUpgraded) {
