@@ -12,9 +12,10 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
 constexpr size_t kMaxBatchWriteCount = 256;
 constexpr size_t kMaxBatchBlockCount = 64;
-// A queue appends to one more block at a time once this many bytes wait, or all its appends have
-// taken this long, for example on a slow rack.
+// A queue appends to one more block at a time once this many bytes or writes wait, or all its
+// appends have taken this long, for example on a slow rack.
 constexpr uint64_t kMaxQueuedBytes = kMiB;
+constexpr size_t kMaxQueuedWriteCount = size_t{2} * GroupCommitter::kLargeWriteCount;
 constexpr Duration kMaxQueueTime = 100ms;
 // The bytes of an append that lagged are written again elsewhere, and so are a hole in their block.
 // It stays open while such holes are at most this fraction of its capacity.
@@ -61,7 +62,8 @@ struct Packer::Batch {
 
   std::vector<PendingWrite*> writes;
   std::vector<Append> appends;
-  std::shared_ptr<OpenPackedBlock> block;  // The last one to receive frames.
+  std::shared_ptr<OpenPackedBlock> block;       // The last one to receive frames.
+  std::shared_ptr<OpenPackedBlock> kept_block;  // `block`, if it is released after the commit.
   std::vector<std::shared_ptr<OpenPackedBlock>> sealed_blocks;
   uint64_t payload_bytes = 0;
   size_t commit_bytes = 0;
@@ -156,6 +158,7 @@ void Packer::StartBatchIfDue(Queue& queue) {
   if (queue.writes.empty() || queue.is_filling_batch || start_times.size() == max_batch_count_)
     return;
   if (start_times.empty() || queue.queued_bytes >= kMaxQueuedBytes ||
+      queue.writes.size() >= kMaxQueuedWriteCount ||
       Clock::now() - *start_times.rbegin() >= kMaxQueueTime) {
     queue.is_filling_batch = true;
     Spawn(backend_.executor(), RunBatch(queue));
@@ -177,8 +180,15 @@ Task<void> Packer::RunBatch(Queue& queue) {
   StartBatchIfDue(queue);
   co_await AppendBatch(*batch);
   RecordFailedNodes(*batch, queue);
+  // The appends of one block commit one after another. So a large batch keeps its block until its
+  // commit has ended, and the next batch commits beside it in another block.
+  const bool keeps_block =
+      std::ssize(batch->writes) >= GroupCommitter::kLargeWriteCount &&
+      std::ranges::all_of(batch->appends, [](const auto& append) { return append.status.ok(); });
+  std::shared_ptr<OpenPackedBlock> block = std::move(batch->block);
+  if (keeps_block) batch->kept_block = std::exchange(block, nullptr);
   CommitBatch(queue.key, batch);
-  if (batch->block != nullptr) ReleaseBlock(queue, std::move(batch->block));
+  if (block != nullptr) ReleaseBlock(queue, std::move(block));
   queue.append_start_times.erase(start_time);
   queue.last_use_time = Clock::now();
   StartBatchIfDue(queue);
@@ -322,8 +332,10 @@ void Packer::CommitBatch(const QueueKey& key, const std::shared_ptr<Batch>& batc
     }
   }
   if (request.appends().empty() && request.sealed_block_ids().empty()) return;
-  groups_[key.group].committer.Submit(
-      std::move(request), [this, batch](const auto& response) { FinishBatch(*batch, response); });
+  groups_[key.group].committer.Submit(std::move(request), [this, key, batch](const auto& response) {
+    if (batch->kept_block != nullptr) ReleaseBlock(GetQueue(key), batch->kept_block);
+    FinishBatch(*batch, response);
+  });
 }
 
 void Packer::FinishBatch(const Batch& batch,
