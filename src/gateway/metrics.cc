@@ -38,7 +38,8 @@ GatewayMetrics::GatewayMetrics(const MetricFactory& factory)
           "replaced_replicas_total",
           "Appends repeated in a new block because a replica failed or lagged")) {}
 
-void RequestRecorder::RecordRequest(std::string_view operation, int status_code, Duration duration) {
+void RequestRecorder::RecordRequest(std::string_view operation, int status_code,
+                                    Duration duration) {
   Series& series = series_[{operation, status_code}];
   if (series.count == nullptr) {
     prometheus::Labels labels = {{"operation", std::string(operation)}};

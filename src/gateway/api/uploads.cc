@@ -77,7 +77,7 @@ Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& 
   if (!is_part && spec.size > kSliceBytes) CO_RETURN_IF_ERROR(co_await CheckBucketOfKey(call));
   if (spec.checksum_algorithm == nullptr) spec.checksum_algorithm = upload.checksum_algorithm;
 
-  DigestPipeline pipeline(call.backend.executor(), call.backend.digest_pool(),
+  DigestPipeline pipeline(call.backend.executor(), call.backend.compute_pool(),
                           spec.ListAlgorithms());
   CO_RETURN_IF_ERROR(co_await TransferSlices(source, spec.size.has_value(), writer, pipeline));
   CO_ASSIGN_OR_RETURN(const FieldMap trailer, co_await source.Finish());

@@ -37,7 +37,7 @@ class Backend {
   std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }
   NodePool& nodes() { return shared_.nodes; }
   ReplicaChooser& replica_chooser() { return shared_.replica_chooser; }
-  BlockingPool& digest_pool() { return shared_.digest_pool; }
+  BlockingPool& compute_pool() { return shared_.compute_pool; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
   LocationCache& location_cache() { return shared_.location_cache; }
   DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }

@@ -21,7 +21,8 @@ ReadEstimate CopyReader::EstimateRead(const proto::BlockCopy& copy, uint64_t byt
 Task<absl::StatusOr<PieceBytes>> CopyReader::StartRead(const std::string& block_id,
                                                        const proto::BlockCopy& copy,
                                                        uint64_t offset, uint64_t length,
-                                                       Duration expected_time, Duration max_wait) {
+                                                       Duration expected_time, Duration max_wait,
+                                                       bool should_spread) {
   // `meta` validates the IDs that it stores.
   const PieceRange range{.copy_id = CopyId::FromBytes(copy.copy_id()).value(),
                          .block_id = BlockId::FromBytes(block_id).value(),
@@ -30,11 +31,11 @@ Task<absl::StatusOr<PieceBytes>> CopyReader::StartRead(const std::string& block_
                          .disk_index = copy.disk_index(),
                          .max_wait = max_wait};
   const ClusterState& cluster = shared_.cluster.GetState(worker_index_);
-  return FinishRead(
-      shared_.read_costs.StartRead(cluster.topology(), cluster.GetReadTarget(copy), length,
-                                   Clock::now()),
-      range.copy_id,
-      shared_.nodes.Read(worker_index_, copy.node_id(), range, kMinReadTimeout + expected_time));
+  return FinishRead(shared_.read_costs.StartRead(cluster.topology(), cluster.GetReadTarget(copy),
+                                                 length, Clock::now()),
+                    range.copy_id,
+                    shared_.nodes.Read(worker_index_, copy.node_id(), range,
+                                       kMinReadTimeout + expected_time, should_spread));
 }
 
 Task<absl::StatusOr<PieceBytes>> CopyReader::FinishRead(ReadCostModel::Ticket ticket,

@@ -19,11 +19,12 @@ class CopyReader {
 
   // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as
   // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`,
-  // and is extended while the response is arriving. `max_wait` is that of PieceRange.
+  // and is extended while the response is arriving. `max_wait` is that of PieceRange, and
+  // `should_spread` that of NodePool::Read.
   Task<absl::StatusOr<PieceBytes>> StartRead(const std::string& block_id,
                                              const proto::BlockCopy& copy, uint64_t offset,
                                              uint64_t length, Duration expected_time,
-                                             Duration max_wait = {});
+                                             Duration max_wait = {}, bool should_spread = false);
 
  private:
   Task<absl::StatusOr<PieceBytes>> FinishRead(ReadCostModel::Ticket ticket, CopyId copy_id,

@@ -14,7 +14,7 @@ namespace {
 // thread then does not limit a node, and fewer reads change threads.
 constexpr size_t kMinReadConnectionCount = 128;
 // A read of this size goes to another worker if that has under half as many bytes pending, so that
-// one stream, and above all a decoded one, uses several cores.
+// one stream uses several cores.
 constexpr uint64_t kMinSpreadReadBytes = 512 * kKiB;
 // Covers a full transfer window on a slow link and the sync of a large block.
 constexpr Duration kAppendTimeout = 30s;
@@ -162,13 +162,14 @@ NodePool::NodePool(const ClusterMonitor& cluster, const std::vector<Executor>& w
 NodePool::~NodePool() = default;
 
 Task<absl::StatusOr<PieceBytes>> NodePool::Read(size_t worker_index, NodeId node, PieceRange range,
-                                                Duration timeout) {
+                                                Duration timeout, bool should_spread) {
   const ClusterState& cluster = cluster_.GetState(worker_index);
   const size_t lane_count = GetLaneCount(cluster);
   size_t shard_index = (node + (GetLane(worker_index, node) % lane_count)) % shards_.size();
   if (range.length >= kMinSpreadReadBytes) {
     const size_t other_index = (node + (next_lane_++ % lane_count)) % shards_.size();
-    if (shards_[shard_index]->pending_read_bytes > 2 * shards_[other_index]->pending_read_bytes) {
+    if (should_spread ||
+        shards_[shard_index]->pending_read_bytes > 2 * shards_[other_index]->pending_read_bytes) {
       shard_index = other_index;
     }
   }

@@ -29,9 +29,10 @@ class NodePool {
   ~NodePool();
 
   // As ReadPieceRange, called by the worker `worker_index`. The timeout is extended while the
-  // response is arriving. The task must be awaited.
+  // response is arriving. A long read with `should_spread` goes to the workers in turn. The task
+  // must be awaited.
   Task<absl::StatusOr<PieceBytes>> Read(size_t worker_index, NodeId node, PieceRange range,
-                                        Duration timeout);
+                                        Duration timeout, bool should_spread);
 
   // The calls of one loop to one node are sent in order. Fails before its timeout if `node` stops
   // sending heartbeats.

@@ -27,8 +27,8 @@ class Packer;
 // What exists once in a gateway process. Set the members up to `metrics`, on the main event loop,
 // and await cluster.Start() before the workers serve. It must outlive all event loops.
 struct SharedResources {
-  // An upload computes up to two slow digests at once.
-  static constexpr int kDigestThreadsPerWorker = 2;
+  // An upload computes up to two slow digests at once. The threads also decode.
+  static constexpr int kComputeThreadsPerWorker = 2;
 
   const ClusterConfig& config;
   const GatewayOptions options;
@@ -52,7 +52,7 @@ struct SharedResources {
   InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};
   InFlightLimiter hedge_limiter{8 * kMiB, 100ms};  // Also for decodes around a slow holder.
   SliceCache slice_cache{options.cache_memory_bytes};
-  BlockingPool digest_pool{kDigestThreadsPerWorker * static_cast<int>(worker_executors.size())};
+  BlockingPool compute_pool{kComputeThreadsPerWorker * static_cast<int>(worker_executors.size())};
   std::atomic<uint64_t> uploading_bytes = 0;  // The declared sizes of the writes in progress.
   Packer* packer = nullptr;                   // Set by its constructor.
 };

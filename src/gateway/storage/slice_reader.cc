@@ -26,6 +26,8 @@ constexpr double kMaxSplitCostFraction = 0.75;
 constexpr int kMaxProbeCostFactor = 4;
 // A decode around a late holder asks all other pieces, if it needs at most this much of each.
 constexpr uint64_t kMaxSparePieceBytes = 64 * kKiB;
+// A longer range is decoded on the thread pool, so that one stream uses several cores.
+constexpr uint64_t kMinOffloadedDecodeBytes = 256 * kKiB;
 // A damaged copy may still be intact in this range, so it is the last choice.
 constexpr Duration kDamagedCopyCost = 3s;
 // What asking another replica costs after a disk has declined.
@@ -79,6 +81,12 @@ struct Alternative {
   bool is_decode = false;
 };
 
+// Ten pieces of a stripe.
+struct DecodeSources {
+  std::vector<int> indexes;
+  std::vector<ByteBuffer> buffers;
+};
+
 // Shared with the requests that are still pending after the read has returned.
 class SliceRead : public std::enable_shared_from_this<SliceRead> {
  public:
@@ -95,7 +103,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       if (const auto own = received_.find(block().block_id()); own != received_.end()) {
         co_return std::move(own->second);
       }
-      if (auto decoded = Decode()) co_return *std::move(decoded);
+      if (const auto sources = ListDecodeSources()) co_return co_await Decode(*sources);
       if (is_block_deleted_) co_return absl::NotFoundError(DescribeRead() + ": block is deleted");
       const TimePoint now = Clock::now();
       TimePoint wake_time = GetLateTime();
@@ -220,18 +228,26 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     return std::max(GetLateTimeOf(block(), expiry), piece_times[kDataPieceCount - 1]);
   }
 
-  std::optional<absl::StatusOr<ByteBuffer>> Decode() {
-    std::vector<int> indexes;
-    std::vector<std::string_view> sources;
+  std::optional<DecodeSources> ListDecodeSources() const {
+    DecodeSources sources;
     for (const proto::BlockRecord* piece : ListOtherPieces()) {
-      if (indexes.size() == kDataPieceCount || !HasBytesOf(*piece)) continue;
-      indexes.push_back(static_cast<int>(piece->piece_index()));
-      sources.emplace_back(GetLengthIn(*piece) == 0 ? std::string_view()
-                                                    : received_.at(piece->block_id()).view());
+      if (sources.indexes.size() == kDataPieceCount || !HasBytesOf(*piece)) continue;
+      sources.indexes.push_back(static_cast<int>(piece->piece_index()));
+      sources.buffers.push_back(GetLengthIn(*piece) == 0 ? ByteBuffer()
+                                                         : received_.at(piece->block_id()));
     }
-    if (indexes.size() < kDataPieceCount) return std::nullopt;
+    if (sources.indexes.size() < kDataPieceCount) return std::nullopt;
+    return sources;
+  }
+
+  Task<absl::StatusOr<ByteBuffer>> Decode(const DecodeSources& sources) {
     backend_.metrics().decoded_reads.Increment();
-    return DecodePiece(indexes, sources, static_cast<int>(block().piece_index()), length_);
+    const std::vector<std::string_view> views(sources.buffers.begin(), sources.buffers.end());
+    const auto decode = [&, index = static_cast<int>(block().piece_index())] {
+      return DecodePiece(sources.indexes, views, index, length_);
+    };
+    if (length_ < kMinOffloadedDecodeBytes) co_return decode();
+    co_return co_await backend_.compute_pool().Run(decode);
   }
 
   // Returns the cheapest copy of `piece` that has not been asked yet.
@@ -437,9 +453,9 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         .is_retry = is_retrying_};
     Spawn(backend_.executor(),
           AwaitRequest(shared_from_this(), source.copy->copy_id(),
-                       backend_.copy_reader().StartRead(block_id, *source.copy, offset_,
-                                                        GetLengthIn(*source.piece), late_delay,
-                                                        source.max_wait)));
+                       backend_.copy_reader().StartRead(
+                           block_id, *source.copy, offset_, GetLengthIn(*source.piece), late_delay,
+                           source.max_wait, /*should_spread=*/source.piece != &block())));
   }
 
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
