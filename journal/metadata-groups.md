@@ -68,12 +68,41 @@ its last sync, a group counts no node as alive, so it reclaims nothing, and it c
 | **The root, in its log; the nodes witness the root** | Four transactions a second for each group |
 
 If both are rolled back, as when they share machines, the nodes reveal the root's loss, and every group follows the root's recovery. The price is that a node cannot rule out a rollback of another group,
-so the files of that group's crashed writes stay for the quarantine.
+so the files of that group's crashed writes stay for the quarantine. While the root is down, only the gateways witness a group.
 
 The design had a freeze and an epoch for each group. They are one for the cluster instead: the root's rules for disks and racks must know that *any* group is restored, and one epoch revokes the tombstones
 in flight with no change to the nodes. The cost is that a restore of one group stops the freeing of space in all until `fsck` has passed. A group freezes itself first, and serves nothing until the root has followed.
 
 A restored root could give a forgotten node's ID to another node, and hide the objects of a forgotten bucket. So groups offer both back, and a new node waits for that.
+
+### Costs
+
+CPU time of one thread, on a store in memory, in one run on a busy machine:
+
+| Step | Time | At 10,000 nodes and 64 groups (computed) |
+|---|---|---|
+| The root builds the liveness of 10,000 nodes with 12 disks | 1.5 to 1.8 ms; 14 bytes if all are healthy, 2 KB without a rack, 90 KB after a failover | At most 2% of its writer's loop |
+| The root runs an idle sync, without its RPC and log entry | 6 µs | 256 a second, and at most 500 |
+| A group checks the slot and IDs of one packed write | 0.3 µs | |
+
+`benchmarks/group_outage.py --seconds 10` ran three groups on one machine with a load average of 80 to 100, once for each kind of outage. Groups 1 and 2 got 500 GETs and 500 PUTs in each phase, and none failed:
+
+| p99 of the slower group, ms | Before | Root down | A node down too |
+|---|---|---|---|
+| GET; PUT, the root killed | 24; 36 | 25; 42 | 36; 124 |
+| GET; PUT, the root frozen | 28; 53 | 29; 43 | 15; 54 |
+
+### Wrong at first
+
+- A member's own requests to its writer named no group, and were refused. A two-group cluster of three nodes started all the same, because its node table fits one poll.
+- While the root was down, one lookup or packed write for an absent bucket failed its whole batch. It now fails alone.
+- A group stored a job without its ID, and crashed on listing it. The simulation found that.
+- If a bucket was created again before a group had removed over 1,000 uploads of its predecessor, the new one inherited the rest. The group now applies the creation only afterwards.
+
+### For a split
+
+The root waits only for the groups that own slots (`ListDataGroups`), and takes a new store for any other. A group that has given its slots away still has blocks, so both must then follow "has ever owned a slot".
+Clients take the groups from their configuration and cache the slot map for good; nodes must know a group before it gets a slot. A group refuses a change of its slots, and the change log does not carry the map.
 
 ## Moving a slot (`models/slot_move.pml`)
 
