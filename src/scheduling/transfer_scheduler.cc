@@ -133,8 +133,8 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
 }
 
 double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
-  // Idle grants cost nothing where the links have much slack, so latency then counts less.
-  const double latency_s = control_latency_s_ / std::max(1.0, cluster_slowdown_ - 1);
+  // Busy machines also confirm late. But their links have slack, so idle grants then cost little.
+  const double latency_s = control_latency_s_ / (cluster_slowdown_ * cluster_slowdown_);
   double plans_per_s = cluster_slowdown_ / std::max(ToSeconds(kMinTargetDuration),
                                                     kMinTargetDurationInLatencies * latency_s);
   for (const LinkDemand& entry : transfer.demand) {
