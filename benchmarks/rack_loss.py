@@ -132,7 +132,7 @@ def wait_for_count(cluster: StubCluster, lost_node_count: int, start_time: float
 
 def measure_second_failure(cluster: StubCluster, pause_s: float | None) -> dict[str, Any]:
     def wait_for_urgent_repair() -> float:
-        wait_until(lambda: "loss_margin=0: OK" in cluster.read_archiver_log(), "an urgent repair")
+        wait_until(lambda: "margin=0: OK" in cluster.read_archiver_log()[log_size:], "a repair")
         return round(time.time() - start_time, 1)
 
     start_time = cluster.kill_stubs(NODES_PER_RACK)
@@ -140,6 +140,7 @@ def measure_second_failure(cluster: StubCluster, pause_s: float | None) -> dict[
     if pause_s is None:
         report["rack"] = wait_for_count(cluster, NODES_PER_RACK, start_time)
     time.sleep(pause_s or 0)
+    log_size = len(cluster.read_archiver_log())
     start_time = cluster.kill_stubs(0)
     with ThreadPoolExecutor() as executor:
         repair_s = executor.submit(wait_for_urgent_repair)
