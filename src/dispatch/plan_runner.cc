@@ -7,6 +7,7 @@ namespace stripeline {
 namespace {
 
 constexpr Duration kLoadUpdateInterval = 250ms;
+constexpr Duration kObsolescenceInterval = 1s;
 // A link with less than this part of the bytes of a plan's busiest has only its acknowledgements.
 constexpr float kMinPayloadFraction = 0.15;
 
@@ -25,12 +26,17 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
 }
 
 Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanPriority priority,
-                                                         Duration timeout) {
+                                                         Duration timeout,
+                                                         std::function<bool()> is_obsolete) {
   WaitingPlan waiting{.transfer = scheduler_.CreateTransfer(plan), .rank = priority.rank};
   if (priority.is_urgent) shares_.CountUrgentPlan(waiting.transfer.flows, 1);
   const auto entry = waiting_plans_.insert(waiting_plans_.end(), &waiting);
   if (!std::exchange(is_scheduler_running_, true)) Spawn(channel_.executor(), RunScheduler());
-  co_await waiting.is_admitted.WaitUntil(Clock::now() + timeout);
+  const TimePoint deadline = Clock::now() + timeout;
+  do {
+    co_await waiting.is_admitted.WaitUntil(
+        std::min(deadline, Clock::now() + kObsolescenceInterval));
+  } while (!waiting.grant && Clock::now() < deadline && !is_obsolete());
   waiting_plans_.erase(entry);
   if (priority.is_urgent && waiting.grant) urgent_grants_.insert(*waiting.grant);
   if (priority.is_urgent && !waiting.grant) shares_.CountUrgentPlan(waiting.transfer.flows, -1);

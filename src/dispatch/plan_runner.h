@@ -40,9 +40,11 @@ class PlanRunner {
              GetLinkRate get_archival_rate);
 
   // Waits up to `timeout` for capacity on the plan's links. The caller bounds the number of
-  // concurrent calls, and ends the grant with ReleaseGrant().
-  Task<std::optional<TransferId>> AcquireGrant(const Plan& plan, PlanPriority priority,
-                                               Duration timeout);
+  // concurrent calls, and ends the grant with ReleaseGrant(). The wait also ends once
+  // `is_obsolete`, which is asked every second, returns true.
+  Task<std::optional<TransferId>> AcquireGrant(
+      const Plan& plan, PlanPriority priority, Duration timeout,
+      std::function<bool()> is_obsolete = [] { return false; });
   void ReleaseGrant(TransferId grant);
 
   // `plan` must be valid, and its new copies must be listed by OpenAttempts. `grant` must be held

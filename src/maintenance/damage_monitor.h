@@ -32,6 +32,8 @@ class DamageMonitor {
   GroupId meta_group_count() const { return static_cast<GroupId>(scanners_.size()); }
   DamageTable& table(GroupId meta_group) { return scanners_[meta_group].table(); }
   bool IsReachable(GroupId meta_group) const { return scanners_[meta_group].IsReachable(); }
+  // Of the latest change of any node or disk.
+  TimePoint change_time() const { return change_time_; }
   // Notified when a table has changed or a scan has ended. Others may notify it too.
   Condition& has_progressed() { return has_progressed_; }
 
@@ -55,8 +57,8 @@ class DamageMonitor {
   DamageAssessor assessor_;
   std::deque<DamageScanner> scanners_;  // By GroupId.
   std::function<void(NodeId)> on_new_damaged_copy_ = [](NodeId) {};
-  TimePoint view_time_;              // Of the view that `assessor_` has.
-  TimePoint change_time_;            // Of any node in `assessor_`.
+  TimePoint view_time_;  // Of the view that `assessor_` has.
+  TimePoint change_time_;
   std::vector<bool> changed_nodes_;  // Since the latest reassessment began.
   std::optional<uint32_t> recovery_number_;
   Event has_changed_nodes_;

@@ -29,6 +29,9 @@ constexpr Duration kRetryInterval = 200ms;
 // Archival and deletes make steps obsolete. After this time, a step that still waits for its links
 // is chosen again, possibly with another destination, and a running one is checked.
 constexpr Duration kRecheckInterval = 2s;
+// Unless a node changes, many waiting steps are chosen again only at this rate, in about 7% of the
+// event loop's time.
+constexpr Duration kRecheckIntervalPerTurn = 5ms;
 
 void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets) {
   if (suspect_sets.size() == kMaxSuspectSetCount) suspect_sets.erase(suspect_sets.begin());
@@ -136,6 +139,11 @@ std::optional<std::pair<Repairer::Turn, DamageTable*>> Repairer::FindNextTurn() 
   return next;
 }
 
+bool Repairer::HasTurnBelowRank(int rank) {
+  const auto next = FindNextTurn();
+  return next && next->first.rank < rank;
+}
+
 Task<void> Repairer::RunTurn(DamageTable& table, Turn turn) {
   const std::string id = turn.id.ToBytes();
   FailureHistory failures;
@@ -199,8 +207,7 @@ Task<std::optional<absl::Status>> Repairer::RepairGroup(DamageTable& table, cons
     const size_t scanned_count = failures.intact_ranges.size();
     const std::optional<absl::Status> result = co_await RunStep(group, **step, failures);
     if (!result) {
-      const auto next = FindNextTurn();
-      if (next && next->first.rank < std::min<int>(turn.rank, loss_margin)) co_return std::nullopt;
+      if (HasTurnBelowRank(std::min<int>(turn.rank, loss_margin))) co_return std::nullopt;
       continue;
     }
     const absl::Status& status = *result;
@@ -305,8 +312,15 @@ Task<std::optional<absl::Status>> Repairer::RunTransfer(const RepairStep& step,
   }
   CountPlan(step.plan, 1);
   space_.ReserveOutputs(step.plan);
+  const Duration timeout =
+      std::max(kRecheckInterval, kRecheckIntervalPerTurn * static_cast<int>(CountRunningTurns()));
+  const auto is_obsolete = [&, start_time = Clock::now()] {
+    const bool has_waited = Clock::now() - start_time >= kRecheckInterval;
+    return services_.damage.change_time() > start_time ||
+           (has_waited && HasTurnBelowRank(priority.rank));
+  };
   const std::optional<TransferId> grant =
-      co_await services_.runner.AcquireGrant(step.plan, priority, kRecheckInterval);
+      co_await services_.runner.AcquireGrant(step.plan, priority, timeout, is_obsolete);
   if (!grant) {
     CountPlan(step.plan, -1);
     space_.ReleaseOutputs(step.plan, /*are_written=*/false, Clock::now());

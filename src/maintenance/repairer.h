@@ -64,6 +64,7 @@ class Repairer {
   // These ignore the metadata groups that do not answer, whose turns only wait.
   size_t CountRunningTurns();
   std::optional<std::pair<Turn, DamageTable*>> FindNextTurn();
+  bool HasTurnBelowRank(int rank);
   Task<void> RunTurn(DamageTable& table, Turn turn);
   // Returns nothing if the group has only waited for its links, and a more urgent one needs a slot.
   Task<std::optional<absl::Status>> RepairGroup(DamageTable& table, const Turn& turn,
