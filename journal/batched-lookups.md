@@ -7,8 +7,8 @@ than the gateway or the node. Every thread woke for one message and ran it on co
 
 ## Design
 
-`LookupObjectsRequest` carries up to 32 lookups, which share an RPC, a read quorum and a snapshot. Lookups that arrive while a batch is in
-flight share the next, and wait at most 1 ms. A batch is sent after each of its lookups arrived, so they stay linearizable. The worker
+`LookupObjectsRequest` carries up to 32 lookups, which share an RPC, a read quorum and a snapshot. Lookups that arrive soon after a batch has left
+share the next, and wait at most 1 ms; the first version had [one batch in flight](#the-cost-on-an-idle-machine). A batch is sent after each of its lookups arrived, so they stay linearizable. The worker
 that finds nothing in flight sends for all; an idle gateway changes no thread. It needs cluster version 3.
 
 Reasoned, not built: a batch for each worker is an eighth of the size; a thread for lookups adds two switches at low load; sending everything to
@@ -42,7 +42,6 @@ decoded stream was 74 to 89% busy and is now 30 to 42%. Its goal of 400 MB/s nee
 ## What stands in the way
 
 - Small PUTs: two thirds of the time is in `meta` and etcd, for each log entry.
-- Reading the node beside the lookup needs a cache of locations. It would save a round trip and no CPU time, so it was left.
 
 ## The cost, on an idle machine
 
@@ -60,3 +59,32 @@ median rose by 0.9 ms, so the next thing to try is several batches in flight.
 
 The shared packer did not slow the jobs, in two pairs on one seed: lab-real-night took 112.1 and 114.3 s against 118.1 and 116.6 s, and lab-photos 68.3 and 68.1 s
 against 69.1 and 68.3 s. The median PUT of lab-real-night rose from 41 to 55 ms.
+
+## Several batches in flight, and the read beside the lookup
+
+Timing the lookups confirmed the suspect: they took 1.8 of a GET's 2.8 ms, and one alone takes 0.7 ms. Two changes were built.
+
+- **Spacing.** A batch may start a fixed time after the previous one, whatever is in flight. The next arrival checks that, so it needs no timer.
+- **A speculative read.** The gateway remembers where 131,072 recently read objects were, and reads up to 256 KiB from there while the lookup is
+  pending. It uses the bytes only if the lookup names the same range of the same block. Those never change, so nothing needs a lease.
+
+`compare_s3.py --rows 'get-4k$'` on 32 otherwise idle cores; 20,000 objects with Zipf 0.8. The third round of the new version waited 280 s for
+the host's processors; the others 1 to 37 s.
+
+| Version | GETs/s | CPU µs per GET; of which `meta` (first round) |
+|---|---|---|
+| ad20390 | 17,734; 17,536; 17,336 | 714; 229 |
+| One batch in flight | 10,957; 11,940; 8,724 | 544; 112 |
+| With the speculative read alone | 11,977; 12,742; 7,816 | 566; 106 |
+| With a spacing of 200 µs alone | 15,975; 14,190; 8,599 | 557; 133 |
+| Both, 400 µs | 15,919; 14,939; 8,232 | 542; 106 |
+| **Both, 200 µs** | **17,860; 17,444; 18,541** | 574; 132 |
+
+I expected the speculative read to do most of it. It gains 7 to 9% alone, because a node answers from memory in a fraction of the lookup's time, and only for keys that are
+read again within a minute. The spacing gains 20 to 45%. On a busy machine, batches without any spacing cost `meta` over twice the CPU time.
+
+The product uses a fifth of the average round trip, which is about 200 µs there. A fixed spacing would keep the batches small just when `meta` is saturated.
+
+One stall of all 32 connections decides the p99.9 of 20,000 PUTs. The write pool and the key cache became one for the process, and the pool now
+[opens several writes at once](write-path.md#two-transactions-per-put). After both, p99.9 was 23, 19 and 21 ms against 50, 40 and 32 ms for ad20390. They were not measured apart, and
+this cluster differs from that of the previous section, where ad20390 had 15 to 18 ms.

@@ -47,6 +47,9 @@ PUT wait for two replicated transactions.
 | Open, write, commit | 286, 275 | 40.2 ms, 39.7 ms |
 | With the pool | 398, 439 | 33.8 ms, 32.5 ms |
 
+A log entry costs the five voters about 10 ms of CPU time, however little it holds. So the pool refills in bursts, up to the demand of the last 100 ms, and
+the packer tells it how many blocks its queue needs. It used to grow by one for each miss, and each miss stalled the whole queue for a transaction.
+
 The pool is bypassed with `placement_seed`, where the nodes depend on the key.
 
 ## Digests
