@@ -14,7 +14,7 @@ from support.meta_groups import generate_keys, get_id_group, restore_group
 from support.metalog_cluster import MetalogCluster
 from support.objects import verify_objects
 from support.s3 import expect_error
-from support.storage import list_piece_files
+from support.storage import list_blocks, list_piece_files
 from support.topology_file import edit_topology
 
 GROUP_COUNT = 2
@@ -45,6 +45,13 @@ def write_objects(
     return objects
 
 
+def list_block_files(cluster: Cluster) -> set[Path]:
+    """Leaves out the files of writes that the gateway has repeated, which may be deleted."""
+    files = {Path(copy["file"]) for block in list_blocks(cluster) for copy in block["copies"]}
+    assert files
+    return files
+
+
 def wait_for_reconciles(cluster: Cluster, group: int = 1) -> None:
     """Returns once each node has made a whole further pass with `group`."""
 
@@ -66,20 +73,21 @@ def test_the_root_reveals_a_group_that_was_rolled_back(cluster: Cluster) -> None
     for name in GROUP_VOTERS:
         disks.save_disk(name)
     cluster.start()
-    old_files = set(list_piece_files(cluster))
+    old_files = list_block_files(cluster)
     objects |= write_objects(cluster, "new", 0)
     write_objects(cluster, "new", 1)
-    files = set(list_piece_files(cluster))
+    files = list_block_files(cluster)
     assert {get_id_group(path.name) for path in files - old_files} == {0, 1}
 
-    # Only the root remembers the group's later entries.
+    # Only the root remembers the group's later entries. Each reconcile makes the group report them.
+    wait_for_reconciles(cluster)
     cluster.stop()
     for name in GROUP_VOTERS:
         disks.restore_disk(name)
     cluster.start()
-    assert cluster.run_json("status")["deletes_frozen"]
     wait_for_reconciles(cluster)
-    assert set(list_piece_files(cluster)) == files
+    assert cluster.run_json("status")["deletes_frozen"]
+    assert files <= set(list_piece_files(cluster))
     verify_objects(cluster.create_s3_client(), BUCKET, objects)  # No key is suspended.
     report = wait_for_fsck_report(cluster)
     assert report["deletes_frozen"] and set(report["problem_counts"]) == {"orphan_file"}
@@ -90,20 +98,20 @@ def test_a_restored_root_keeps_the_objects_of_the_other_group(cluster: Cluster) 
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket="later")
     objects = write_objects(cluster, "new", 1, bucket="later")
-    files = set(list_piece_files(cluster))
+    files = list_block_files(cluster)
 
     restore_group(cluster, 0, backup)
     wait_until(lambda: wait_for_fsck_report(cluster)["ok"], "fsck passes")
     assert not cluster.run_json("status")["deletes_frozen"]
     wait_for_reconciles(cluster)
-    assert set(list_piece_files(cluster)) == files
+    assert files <= set(list_piece_files(cluster))
     verify_objects(s3, "later", objects)
 
 
 def test_an_empty_or_renumbered_group_serves_nothing(cluster: Cluster, tmp_path: Path) -> None:
     root_objects = write_objects(cluster, "key", 0)
     objects = root_objects | write_objects(cluster, "key", 1)
-    files = set(list_piece_files(cluster))
+    files = list_block_files(cluster)
     s3 = cluster.create_s3_client()
 
     # New machines form an empty store, which the root refuses.
@@ -146,7 +154,7 @@ def test_an_empty_or_renumbered_group_serves_nothing(cluster: Cluster, tmp_path:
         "has 2 metadata groups" in cluster.run("fsck", "--config", old_config, check=False).stderr
     )
     wait_for_reconciles(cluster)
-    assert set(list_piece_files(cluster)) == files
+    assert files <= set(list_piece_files(cluster))
     verify_objects(s3, BUCKET, objects)
     assert not cluster.run_json("status")["deletes_frozen"]
 
