@@ -69,8 +69,7 @@ void UpdateCopyIndex(Transaction& state, const proto::BlockRecord& before,
       continue;
     }
     if (copy.state() != proto::COPY_SPARE && !copy.job_id().empty()) {
-      proto::JobCounters& job = state.GetJobCounters(copy.job_id());
-      job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
+      SubtractUnreclaimedCopy(state.GetJobCounters(copy.job_id()));
       copy.clear_job_id();
     }
     state.Put(MakeKey(Table::kCopy, copy.node_id(), copy.copy_id()), MakeCopyRecord(after, copy));

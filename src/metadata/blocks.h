@@ -8,9 +8,16 @@
 #include <string_view>
 #include <vector>
 
+#include "base/saturating.h"
 #include "metadata/transaction.h"
 
 namespace stripeline::metadata {
+
+// A group restarts the counters of a job that the root has lost and then got back from a later
+// backup, so they may lack the copy.
+inline void SubtractUnreclaimedCopy(proto::JobCounters& job) {
+  job.set_unreclaimed_copy_count(SubtractSaturating(job.unreclaimed_copy_count(), 1));
+}
 
 // Stores a new block.
 void InsertBlock(Transaction& state, proto::BlockRecord& block);

@@ -31,7 +31,7 @@ void PurgeCopy(Transaction& state, const proto::CopyLocation& location, DeleteOu
   const auto copy = FinishDelete(state, location.node_id(), location.copy_id(), outcome);
   if (!copy || copy->job_id().empty()) return;
   proto::JobCounters& job = state.GetJobCounters(copy->job_id());
-  job.set_unreclaimed_copy_count(job.unreclaimed_copy_count() - 1);
+  SubtractUnreclaimedCopy(job);
   if (outcome != DeleteOutcome::kKept)
     job.set_reclaimed_bytes(job.reclaimed_bytes() + copy->length());
 }
