@@ -17,6 +17,7 @@ from support.cluster import BINARY_DIRECTORY
 
 DEFAULT_SEED_COUNT = 200
 ROLLBACK_SEED_DIVISOR = 2  # These schedules are longer.
+GROUP_SEED_DIVISOR = 10
 MAX_BUG_SEED = 3000
 THREAD_COUNT = min(os.cpu_count() or 1, 16)
 EXPECTED_EVENTS = [
@@ -55,6 +56,25 @@ EXPECTED_ROLLBACK_EVENTS = [
     "fsck_stale_check",
     "fsck_unfreeze_refused",
 ]
+EXPECTED_GROUP_EVENTS = [
+    "stripe_outside_root",
+    "fault_outside_root",
+    "piece_rebuilt",
+    "RetireStripeRequest",
+    "copy_across_groups",
+    "writer_met_intent",
+    "bucket_deleted",
+    "bucket_reopened",
+    "listing_checked",
+]
+EXPECTED_GROUP_ROLLBACK_EVENTS = [
+    "rollback_of_root",
+    "rollback_outside_root",
+    "rollback_of_all_groups",
+    "restore",
+    "loss_detected",
+    "unfreeze",
+]
 
 
 def run_schedule(seed: int, *options: str) -> dict[str, Any]:
@@ -86,6 +106,24 @@ def test_fault_schedules_keep_every_invariant_and_converge(has_rollbacks: bool) 
     assert {seed: item["violation"] for seed, item in outcomes.items() if item["violation"]} == {}
     if seed_count >= DEFAULT_SEED_COUNT:
         expected_events = EXPECTED_ROLLBACK_EVENTS if has_rollbacks else EXPECTED_EVENTS
+        assert [event for event in expected_events if event_counts[event] == 0] == []
+
+
+@pytest.mark.parametrize("has_rollbacks", [False, True], ids=["faults", "rollbacks"])
+def test_fault_schedules_with_several_metadata_groups(has_rollbacks: bool) -> None:
+    first_seed = int(os.environ.get("STRIPELINE_SIMULATION_FIRST_SEED", 1))
+    seed_count = int(os.environ.get("STRIPELINE_SIMULATION_SEED_COUNT", DEFAULT_SEED_COUNT))
+    options = ["--rollbacks"] if has_rollbacks else []
+    event_counts: Counter[str] = Counter()
+    for group_count in [2, 3]:
+        seeds = range(first_seed, first_seed + seed_count // GROUP_SEED_DIVISOR)
+        outcomes = run_schedules(seeds, "--groups", str(group_count), *options)
+        for outcome in outcomes.values():
+            event_counts.update(outcome["event_counts"])
+        violations = {seed: item["violation"] for seed, item in outcomes.items()}
+        assert {seed: text for seed, text in violations.items() if text} == {}, f"{group_count=}"
+    if seed_count >= DEFAULT_SEED_COUNT:
+        expected_events = EXPECTED_GROUP_ROLLBACK_EVENTS if has_rollbacks else EXPECTED_GROUP_EVENTS
         assert [event for event in expected_events if event_counts[event] == 0] == []
 
 
@@ -128,6 +166,18 @@ def test_planted_bug_is_caught(bug: str, expected_violation: str) -> None:
 )
 def test_planted_deletion_bug_is_caught(bug: str) -> None:
     verify_first_violation("destroyed an acknowledged write", "--rollbacks", "--bug", bug)
+
+
+@pytest.mark.parametrize(
+    "bug, expected_violation",
+    [
+        ("remove-intent-without-abort", "after its source changed"),
+        ("skip-emptiness-check", "bucket"),
+        ("list-root-only", "listing"),
+    ],
+)
+def test_planted_bug_across_groups_is_caught(bug: str, expected_violation: str) -> None:
+    verify_first_violation(expected_violation, "--groups", "2", "--bug", bug)
 
 
 def verify_first_violation(expected_violation: str, *options: str) -> None:
