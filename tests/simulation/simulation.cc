@@ -90,6 +90,7 @@ ClusterConfig DrawConfig(const Topology& topology, GroupId group_count, SeededRa
 
 std::vector<Process*> ListProcesses(const World& world) {
   std::vector<Process*> processes;
+  processes.reserve(world.metas.size());
   for (const auto& meta : world.metas) processes.push_back(meta.get());
   processes.push_back(world.cluster_operator.get());
   for (const auto& node : world.nodes) processes.push_back(node.get());
