@@ -29,8 +29,7 @@ constexpr Duration kRetryInterval = 200ms;
 // Archival and deletes make steps obsolete. After this time, a step that still waits for its links
 // is chosen again, possibly with another destination, and a running one is checked.
 constexpr Duration kRecheckInterval = 2s;
-// Unless a node changes, many waiting steps are chosen again only at this rate, in about 7% of the
-// event loop's time.
+// Unless a node changes, many waiting steps are chosen again only at this rate.
 constexpr Duration kRecheckIntervalPerTurn = 5ms;
 
 void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets) {
