@@ -23,12 +23,12 @@ prefixes, which can be in all groups. Returning a short page instead is legal in
 
 `benchmarks/group_listings.py`: 20,000 objects, one connection, through the gateway, the median of 20 whole listings, alternately. All voters shared one 32-core machine at a load near 100.
 
-| Groups | ms a page, four rounds |
-|---|---|
-| 1 | 8.8, 7.8, 8.3, 9.3 |
-| 8 | 7.3, 5.6, 8.0, 7.6 |
+| Groups | ms a page, by round | A second run |
+|---|---|---|
+| 1 | 8.8, 7.8, 8.3, 9.3 | 14.4, 15.5, 11.7, 9.8, 9.3 |
+| 8 | 7.3, 5.6, 8.0, 7.6 | 17.9, 22.1, 12.4, 11.1, 11.6 |
 
-Eight groups are no slower because they read in parallel. The root's answer decides whether the bucket exists; another group that lacks it has no keys of it.
+The ratio is 0.7 to 1.4; the goal was 2. The groups read in parallel, which needs free cores. I did not time the fetch of 1,000 from each. The root's answer decides whether the bucket exists; another group that lacks it has no keys of it.
 
 ## Copies and bucket deletion: one kind of conflict
 
