@@ -53,3 +53,5 @@ may itself limit the rows at 1 Gb/s. 3 Gb/s with loss was not measured.
 
 A flow changes to BBR after three losses if its kernel holds 16 unsent segments. Needless probes, 2,500 a second on 2,400 nodes, do not count. Several
 connections for each flow would work without BBR, at the price of a handshake and an allowance for each; that was not built.
+
+On six idle machines, 1 Gb/s with 0.1% loss at 2 ms gave 0.87 to 0.97 (18 transfers, median 0.92), and 3 Gb/s with up to 4 ms of jitter 0.97 to 0.99. [Rarer polls](busy-machines.md) changed neither.

@@ -18,8 +18,21 @@ when its loop gets busy would balance better, but its calls in progress hold the
 
 ## Tasks
 
-Tasks still share one thread. A hop that decrypts, folds four rows and encrypts moves 1.3 to 2.0 GB per CPU second on a busy machine, against 0.6 to 1.0 in 0.2.1. That is
-10 Gb/s or more, above the 7.5 Gb/s cap of a 25 Gb/s link, but archival and repair at their caps together would need a second thread. A chain's rate was not measured on an idle machine.
+A hop that decrypts, folds four rows and encrypts moves 1.3 to 2.0 GB per CPU second on a busy machine, against 0.6 to 1.0 in 0.2.1. On six idle machines a chain of four flows
+reached 0.97 to 1.00 of a 7.5 Gb/s grant, at an MTU of 1500; on a machine with twice as many runnable threads as cores, 0.30 to 0.53. Archival and urgent repair together need more than one thread.
+
+| Option | Verdict |
+|---|---|
+| One loop for each class | Urgent repair alone may take 12.5 Gb/s. Not built. |
+| Spread all tasks by their ID | Splits the connection cache and the wakeups of every node, although most use a tenth of a core. Not built. |
+| Separate threads to receive and to send | Moves every byte between caches, and one flow does not need it. Not built. |
+| **Whole tasks move to further loops, one for each 1 GB/s sent and received** | Chosen. The first loop keeps the requests and handshakes, and hands over a connection after its header. |
+
+The first loop posts a request to the task's loop before it suspends, so rates apply in order, and it answers a cancellation only after that loop has reset the sockets. Tests cover the
+hand-over; the rate of a node with several loops was not measured. A burst's first tasks all start on the first loop.
+
+The peak memory of a hop under ten chains is 48, 51 and 55 MiB with blocks of 4, 64 and 512 MiB. Under 100 chains it is 172 and 183 MiB with 4 and 32 MiB.
+
 Before a flow's records came from the buffer pool the hop moved 1.1 to 1.5 GB, and page faults were a seventh of its profile.
 
 ## Small calls

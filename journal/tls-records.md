@@ -37,6 +37,14 @@ This change alone took archival from 9.2 to 7.3 CPU seconds per GB ([buffers](bu
 between two threads went from 9.2-11.7 to 6.8-7.2 µs of CPU with 32 calls in flight. With one call it went from 142-169 to 124 µs, which is
 mostly the two wakeups of a virtual machine. A reader now also waits without first asking a socket that it has just emptied.
 
+## Review
+
+A second reading found no defect in the nonces, the count of session tickets, key updates, length limits or the order of tag and use. A record is decrypted into the caller's buffer before
+its tag is checked, but the read then fails, and so does every later one. The tests pass under `qemu-x86_64 -cpu` `core2duo` and `Nehalem` (no AES-NI), `Westmere` (no AVX) and `Haswell`.
+
+`tls_records_fuzzer` has OpenSSL read all that the layer writes, and gives both the same forged and damaged records. In 98,000 inputs under ASan and UBSan the layer never accepted more than OpenSSL.
+It is stricter in three ways: padding beyond 2^14 + 1 bytes, as RFC 8446 requires, a `user_canceled` alert, and a key update that is split over records.
+
 ## GF(2^8)
 
 Folding 64 KiB that is in the cache, in s/GB:

@@ -11,7 +11,7 @@ The same three deletes once reached the stop point `copies-deleted` of `tests/su
 
 **The partition of 3.5 s** (`tests/regression/archival/jobs/test_stall_aborts_stripes.py`) had three aborted attempts. The test ran `set-share` just
 after the heal, to finish sooner. That ends the session of a node that does not confirm its rates within 2 s. One node's tasks failed 2.02 s after the
-command, and its control connection, in TCP's backoff, timed out later still. The test now lets the job finish at its share. The product could spare the
-session when a share only rises; it does not yet.
+command, and its control connection, in TCP's backoff, timed out later still. The product now spares the session unless a cap falls, and the test
+raises the share again.
 
 All keep their assertions.
