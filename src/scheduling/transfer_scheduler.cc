@@ -29,6 +29,9 @@ constexpr double kMinTargetDurationInLatencies = 50;
 constexpr Duration kMinControlLatency = 10ms;
 constexpr Duration kMaxControlLatency = 50ms;
 constexpr double kLatencyStepFactor = 1.005;
+// Overload raises the latency seconds before any transfer has ended late. Longer transfers would
+// add to it, so their duration follows by at most this factor a second.
+constexpr double kMaxLatencyGrowthFactor = 1.2;
 constexpr double kMaxOversubscription = 0.15;
 constexpr double kMinUnreservedFraction = 0.04;
 // Bounds the solved speed, and the rate of a flow on idle links, relative to the target.
@@ -84,7 +87,8 @@ TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptio
     : topology_(&topology),
       ledger_(topology, options),
       concurrency_factor_(concurrency_factor),
-      control_latency_s_(ToSeconds(kMinControlLatency)) {
+      control_latency_s_(ToSeconds(kMinControlLatency)),
+      settled_latency_s_(control_latency_s_) {
   RefreshBudgets();
 }
 
@@ -134,7 +138,7 @@ Transfer TransferScheduler::CreateTransfer(const Plan& plan) {
 
 double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
   // Busy machines also confirm late. But their links have slack, so idle grants then cost little.
-  const double latency_s = control_latency_s_ / (cluster_slowdown_ * cluster_slowdown_);
+  const double latency_s = settled_latency_s_ / (cluster_slowdown_ * cluster_slowdown_);
   double plans_per_s = cluster_slowdown_ / std::max(ToSeconds(kMinTargetDuration),
                                                     kMinTargetDurationInLatencies * latency_s);
   for (const LinkDemand& entry : transfer.demand) {
@@ -167,6 +171,10 @@ bool TransferScheduler::IsStarved(const Transfer& transfer) const {
 }
 
 void TransferScheduler::BeginRound(TimePoint now) {
+  const Duration elapsed = std::min(now - std::exchange(round_time_, now), kMaxRoundInterval);
+  settled_latency_s_ =
+      std::min(control_latency_s_,
+               settled_latency_s_ * std::pow(kMaxLatencyGrowthFactor, ToSeconds(elapsed)));
   now_ = now;
   ledger_.AdvanceTime(now);
   const bool have_budgets_changed =

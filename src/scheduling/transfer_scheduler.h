@@ -158,6 +158,7 @@ class TransferScheduler {
   std::vector<NodeId> stalled_nodes_;  // As of BeginRound().
   // The median time from a decrease to its confirmation, for which the freed rate is unused.
   double control_latency_s_;
+  double settled_latency_s_;                         // Follows it, and rises slowly.
   std::vector<TimePoint> confirmed_decrease_times_;  // Since the last Poll().
   // By LinkId.
   std::vector<double> unreserved_rates_;
@@ -168,6 +169,7 @@ class TransferScheduler {
   uint64_t round_budget_revision_ = 0;  // As of BeginRound().
   Duration min_round_interval_{};
   TimePoint now_;
+  TimePoint round_time_;
   TimePoint next_round_time_;
 };
 
