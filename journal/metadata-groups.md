@@ -96,6 +96,8 @@ CPU time of one thread, on a store in memory, in one run on a busy machine:
 
 - A member's own requests to its writer named no group, and were refused. A two-group cluster of three nodes started all the same, because its node table fits one poll.
 - While the root was down, one lookup or packed write for an absent bucket failed its whole batch. It now fails alone.
+- `status` reported full redundancy once a node that had lost files had reconciled with the root alone. The node's heartbeat now names a group that lags, and the count is incomplete until then.
+  Those copies are still repaired only after the node has reached that group.
 - A group stored a job without its ID, and crashed on listing it. The simulation found that.
 - If a bucket was created again before a group had removed over 1,000 uploads of its predecessor, the new one inherited the rest. The group now applies the creation only afterwards.
 

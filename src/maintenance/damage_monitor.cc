@@ -12,6 +12,18 @@ constexpr Duration kUpdateInterval = 250ms;
 // About 5 GB. A rack of 670 TB has 3 to 8 million.
 constexpr size_t kMaxEntryCount = 32'000'000;
 
+// A node gives its serving disks a cause until it has reconciled with every metadata group.
+std::string DescribeLaggingNode(const proto::ClusterView& view) {
+  for (int node = 0; node < view.statuses_size(); ++node) {
+    const proto::NodeStatus& status = view.statuses(node);
+    const auto& disks = status.load().disks();
+    const auto disk = std::ranges::find(disks, proto::DISK_SERVING, &proto::DiskLoad::state);
+    if (!status.alive() || disk == disks.end() || disk->cause().empty()) continue;
+    return absl::StrCat(view.nodes(node).declaration().name(), " ", disk->cause());
+  }
+  return "";
+}
+
 }  // namespace
 
 DamageMonitor::DamageMonitor(Executor executor, MetaGroups& meta, ClusterViewWatcher& cluster,
@@ -52,6 +64,11 @@ void DamageMonitor::UpdateNodes() {
     changed_nodes_[node] = true;
     has_changed_nodes_.Set();
   }
+  if (std::string cause = DescribeLaggingNode(cluster_.view()); cause != lagging_node_cause_) {
+    lagging_node_cause_ = std::move(cause);
+    change_time_ = Clock::now();
+    for (DamageScanner& scanner : scanners_) scanner.RequestCheck();
+  }
   const uint32_t recovery_number = GetRecoveryNumber(cluster_.view().cluster());
   if (std::exchange(recovery_number_, recovery_number).value_or(recovery_number) !=
       recovery_number) {
@@ -86,6 +103,7 @@ std::string DamageMonitor::FindIncompleteCause(TimePoint time) const {
                         IsMemoryExhausted() ? "await memory for their scan" : "are being scanned");
   }
   if (view_time_ < time) return "the state of the nodes is not current";
+  if (!lagging_node_cause_.empty()) return lagging_node_cause_;
   for (GroupId meta_group = 0; meta_group < meta_group_count(); ++meta_group) {
     // A node that has returned may have reported missing files.
     if (scanners_[meta_group].check_time() >= std::max(time, change_time_)) continue;

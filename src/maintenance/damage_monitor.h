@@ -59,6 +59,7 @@ class DamageMonitor {
   std::function<void(NodeId)> on_new_damaged_copy_ = [](NodeId) {};
   TimePoint view_time_;  // Of the view that `assessor_` has.
   TimePoint change_time_;
+  std::string lagging_node_cause_;   // Names a node that some group has yet to compare.
   std::vector<bool> changed_nodes_;  // Since the latest reassessment began.
   std::optional<uint32_t> recovery_number_;
   Event has_changed_nodes_;

@@ -128,6 +128,7 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   request.set_incarnation(context_.incarnation);
   MeasureTraffic();
   disks_.ReportLoad(*request.mutable_load() = traffic_);
+  reconciler_.ReportLaggingGroup(*request.mutable_load());
   const TimePoint sent_at = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto response, co_await meta_.Call(request, kHeartbeatTimeout));
   last_heartbeat_at_ = sent_at;

@@ -7,6 +7,8 @@
 #include <span>
 #include <utility>
 
+#include "metadata/disk_state.h"
+
 namespace stripeline {
 namespace {
 
@@ -37,6 +39,29 @@ void Reconciler::Schedule(Duration delay) {
 }
 
 bool Reconciler::IsReconciled() const { return reconciled_incarnation_ == context_.incarnation; }
+
+void Reconciler::ReportLaggingGroup(proto::NodeLoad& load) const {
+  const proto::NodeRecord& record = disks_.record();
+  const auto is_current = [&](const Group& group) {
+    for (int index = 0; index < record.disks_size(); ++index) {
+      if (GetDiskMode(record, index) == proto::DISK_RETIRED &&
+          GetDiskMode(group.compared_record, index) != proto::DISK_RETIRED) {
+        return false;
+      }
+    }
+    return group.compared_record.incarnation() == record.incarnation() &&
+           std::ranges::all_of(context_.disks.ListDisks(), [&](const IndexedDisk& disk) {
+             return GetDiskState(load, disk.index) != proto::DISK_SERVING ||
+                    group.HasCompared(disk);
+           });
+  };
+  const auto group = std::find_if_not(groups_.begin() + 1, groups_.end(), is_current);
+  if (group == groups_.end()) return;
+  for (proto::DiskLoad& disk : *load.mutable_disks()) {
+    if (disk.state() != proto::DISK_SERVING) continue;
+    disk.set_cause(absl::StrCat("has yet to reconcile with metadata group ", group->id));
+  }
+}
 
 bool Reconciler::NeedsLengths() const {
   return std::ranges::any_of(context_.disks.ListDisks(), [&](const IndexedDisk& disk) {
@@ -93,6 +118,7 @@ Task<absl::Status> Reconciler::RunPass(Group& group,
   };
   const auto on_reconciled = [&](const std::vector<IndexedDisk>& disks) {
     for (const IndexedDisk& disk : disks) group.compared_disks[disk.index] = disk.disk;
+    group.compared_record = inventory->record;
     if (group.id != kRootGroup) return;
     reconciled_incarnation_ = inventory->incarnation;
     callbacks_.on_reconciled();

@@ -29,6 +29,9 @@ class Reconciler {
   void Schedule(Duration delay);
   // Returns whether the root group counts the current incarnation as reconciled.
   bool IsReconciled() const;
+  // While another group may list files that the node has lost, states that as the cause of the
+  // serving disks of `load`. The root's record of the node cannot show it.
+  void ReportLaggingGroup(proto::NodeLoad& load) const;
 
  private:
   struct Group {
@@ -38,6 +41,7 @@ class Reconciler {
         next_inventory;  // Not for the root. Null once it is in use.
     // The disks whose file lengths the group has compared since they were opened.
     std::map<DiskIndex, std::weak_ptr<Disk>> compared_disks;
+    proto::NodeRecord compared_record;  // As of its latest pass.
 
     bool HasCompared(const IndexedDisk& disk) const;
   };

@@ -159,6 +159,25 @@ def test_an_empty_or_renumbered_group_serves_nothing(cluster: Cluster, tmp_path:
     assert not cluster.run_json("status")["deletes_frozen"]
 
 
+def test_redundancy_is_unknown_until_a_node_has_reached_every_group(cluster: Cluster) -> None:
+    write_objects(cluster, "key", 1)
+    cluster.stop(NODES[0])
+    for path in list_piece_files(cluster, NODES[0]):
+        path.unlink()
+    # Only this node gets other ports for the group, on which nothing listens.
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(config.replace("port = 320", "port = 325"))
+    cluster.start(NODES[0])
+    cluster.config_path.write_text(config)
+    cause = f"{NODES[0]} has yet to reconcile with metadata group 1"
+    wait_until(lambda: cause in cluster.run("status", check=False).stdout, cause)
+
+    cluster.stop(NODES[0])
+    cluster.start(NODES[0])
+    wait_until(lambda: "Redundancy full" in cluster.run("status", check=False).stdout, "repair")
+    assert all(path.exists() for path in list_block_files(cluster))
+
+
 def test_a_revocation_is_confirmed_only_once_every_group_has_it(cluster: Cluster) -> None:
     key = cluster.run_json("key", "create")
     cluster.stop(*GROUP_VOTERS)
