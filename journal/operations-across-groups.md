@@ -44,6 +44,8 @@ Both leave a marker that must stop other changes: an intent on the source key, o
   was paused for longer would then commit from a changed source. The price is one more commit: a copy across groups has three in series, and two in the background.
 - Intents are a table of their own. In the object's record they would have cost a writer no read, but each `UploadPartCopy` would rewrite a record of up to 4 MiB twice.
 - The model has no fairness. Copies of a popular key could put a new intent between a writer's abort and its repetition forever, so a refused writer blocks new intents for up to 1 s.
+- **Open:** an intent whose destination group is down blocks the changes of its source. To try: the destination accepts the commit only for some seconds of its writer's monotonic clock
+  after the open, and in the same term. A writer may then drop an intent that it has seen for longer. That rests only on clock rates, as the archiver's lease does.
 - A deletion first lists one key. So the usual refused deletion, of a bucket in use, never closes it.
 
 ## What the simulation found
