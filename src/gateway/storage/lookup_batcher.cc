@@ -56,7 +56,8 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
 }
 
 bool LookupBatcher::IsBatchDue() const {
-  return in_flight_count_ == 0 || Clock::now() - send_time_ >= latency_ / kBatchesPerRoundTrip;
+  const auto spacing = latency_ * (ToSeconds(latency_) / ToSeconds(kBusyLatency));
+  return in_flight_count_ == 0 || Clock::now() - send_time_ >= spacing;
 }
 
 LookupBatcher::Batch LookupBatcher::TakeBatch() {
@@ -72,8 +73,7 @@ Task<void> LookupBatcher::SendBatches(MetaClient& meta, Batch batch) {
   while (!batch.empty()) {
     const TimePoint start_time = Clock::now();
     co_await SendBatch(meta, batch);
-    const Duration sample =
-        std::min(Clock::now() - start_time, kBatchesPerRoundTrip * kMaxQueueTime);
+    const Duration sample = std::min(Clock::now() - start_time, kBusyLatency);
     WakeCallers(executor, std::move(batch));
     const std::scoped_lock lock(mutex_);
     --in_flight_count_;

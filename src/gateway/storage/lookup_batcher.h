@@ -18,8 +18,9 @@ class LookupBatcher {
  public:
   // A lookup waits no longer for the next batch, whatever the round trip.
   static constexpr Duration kMaxQueueTime = 1ms;
-  // Batches start this many times per round trip, so they grow when the metadata is busy.
-  static constexpr int kBatchesPerRoundTrip = 5;
+  // Batches start kBusyLatency / latency times per round trip: five times at 1 ms, and once at this
+  // latency. Further batches shorten the wait, but add to the load that makes a round trip long.
+  static constexpr Duration kBusyLatency = 5ms;
 
   // As meta.Call(request). `meta` belongs to the caller's loop, and may carry other loops' lookups.
   Task<absl::StatusOr<proto::LookupObjectResponse>> LookUp(MetaClient& meta,
@@ -41,8 +42,8 @@ class LookupBatcher {
   Batch queue_;
   size_t queued_bytes_ = 0;
   int in_flight_count_ = 0;
-  TimePoint send_time_;                                      // Of the last batch.
-  Duration latency_ = kBatchesPerRoundTrip * kMaxQueueTime;  // A moving average of the round trip.
+  TimePoint send_time_;              // Of the last batch.
+  Duration latency_ = kBusyLatency;  // A moving average of the round trip.
 };
 
 }  // namespace stripeline::gateway
