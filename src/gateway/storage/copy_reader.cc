@@ -53,12 +53,11 @@ Task<absl::StatusOr<PieceBytes>> CopyReader::FinishRead(ReadCostModel::Ticket ti
     shared_.read_ahead_limiter.RecordArrival(ticket.byte_count, now);
     shared_.hedge_limiter.RecordArrival(ticket.byte_count, now);
   }
-  if (is_bad_copy) {
+  if (absl::IsDataLoss(bytes.status())) {
     shared_.reporter.RecordBadCopy(MakeCopyLocation(ticket.target.node, copy_id.ToBytes()),
                                    bytes.status());
+    shared_.metrics.bad_copies.Increment();
   }
-  // An absent copy has usually just been reclaimed.
-  if (absl::IsDataLoss(bytes.status())) shared_.metrics.bad_copies.Increment();
   co_return bytes;
 }
 

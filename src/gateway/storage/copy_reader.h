@@ -17,8 +17,8 @@ class CopyReader {
 
   ReadEstimate EstimateRead(const proto::BlockCopy& copy, uint64_t byte_count, TimePoint now);
 
-  // Reads and verifies a range of one copy, and reports the copy if it is bad. The read counts as
-  // load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`,
+  // Reads and verifies a range of one copy, and reports the copy if it is corrupt. The read counts
+  // as load from this call on, so the task must be awaited. Its timeout exceeds `expected_time`,
   // and is extended while the response is arriving. `max_wait` is that of PieceRange, and
   // `should_spread` that of NodePool::Read.
   Task<absl::StatusOr<PieceBytes>> StartRead(const std::string& block_id,

@@ -14,7 +14,7 @@ Task<absl::StatusOr<ByteBuffer>> ReadExtentSlice(Backend& backend,
   while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
     auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length,
                                     std::exchange(permit, nullptr));
-    if (!absl::IsNotFound(bytes.status())) co_return bytes;
+    if (!absl::IsNotFound(bytes.status()) || block->location->is_speculative) co_return bytes;
     proto::LookupBlocksRequest request;
     request.add_block_ids(block->original_id);
     request.set_follow_forwarding(true);

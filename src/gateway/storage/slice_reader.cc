@@ -10,6 +10,7 @@
 #include "base/saturating.h"
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "metadata/copy_messages.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -105,6 +106,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       }
       if (const auto sources = ListDecodeSources()) co_return co_await Decode(*sources);
       if (is_block_deleted_) co_return absl::NotFoundError(DescribeRead() + ": block is deleted");
+      if (location_->is_speculative && absl::IsNotFound(last_error_)) co_return last_error_;
       const TimePoint now = Clock::now();
       TimePoint wake_time = GetLateTime();
       if (wake_time <= now) {
@@ -458,11 +460,23 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
                            source.max_wait, /*should_spread=*/source.piece != &block())));
   }
 
+  // A copy that only a hint or an earlier record lists was deleted on purpose.
+  void ReportAbsentCopy(const std::string& copy_id, const Request& request,
+                        const absl::Status& cause) {
+    const bool is_listed =
+        request.block_id != block().block_id() ||
+        std::ranges::count(block().copies(), copy_id, &proto::BlockCopy::copy_id) > 0;
+    if (location_->is_speculative || !is_listed) return;
+    backend_.reporter().RecordBadCopy(MakeCopyLocation(request.node, copy_id), cause);
+  }
+
   static Task<void> AwaitRequest(std::shared_ptr<SliceRead> self, std::string copy_id,
                                  Task<absl::StatusOr<PieceBytes>> read) {
     absl::StatusOr<PieceBytes> result = co_await std::move(read);
     Request& request = self->requests_.at(copy_id);
     const bool had_permit = std::exchange(request.hedge_permit, nullptr) != nullptr;
+    if (absl::IsNotFound(result.status()))
+      self->ReportAbsentCopy(copy_id, request, result.status());
     if (self->is_released_) co_return;
     request.is_pending = false;
     if (!result.ok()) {
@@ -522,6 +536,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
       CO_ASSIGN_OR_RETURN(const auto found, co_await backend_.meta().Call(std::move(request)));
       if (!found.stripes().empty()) fresh.stripe = found.stripes(0);
     }
+    fresh.is_speculative = location_->is_speculative;
     *location_ = std::move(fresh);
     // Failed copies get another try, since nodes come back.
     if (with_block) {

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "coding/reed_solomon.h"
 #include "gateway/storage/fake_cluster_test_support.h"
 #include "gateway/storage/object_reader.h"
+#include "metadata/copy_messages.h"
 #include "tests/support/reference_encoder.h"
 #include "tests/support/test_data.h"
 
@@ -141,6 +143,16 @@ class SliceReaderTest : public testing::Test {
     }
   }
 
+  // Returns the number of copies that `meta` has been told about, once it has heard of node 2's.
+  int CountReportedCopies() {
+    backend_->reporter().RecordBadCopy(MakeCopyLocation(2, CopyId(2, 2).ToBytes()),
+                                       absl::DataLossError("corrupt"));
+    while (!reported_nodes_.contains(2)) loop_.Run(Sleep(1ms));
+    return static_cast<int>(reported_nodes_.size()) - 1;
+  }
+
+  void AnswerNextReadWithNotFound() { fails_next_read_ = true; }
+
   void StopNode(int node) { view_.mutable_statuses(node)->set_alive(false); }
 
  private:
@@ -166,7 +178,12 @@ class SliceReaderTest : public testing::Test {
     copy.set_state(proto::COPY_LIVE);
   }
 
-  std::string ServeMeta(const proto::MetaRequest& request) const {
+  std::string ServeMeta(const proto::MetaRequest& request) {
+    proto::ReportBadCopiesRequest report;
+    if (request.method() == report.GetDescriptor()->name() &&
+        report.ParseFromString(request.body())) {
+      for (const auto& copy : report.copies()) reported_nodes_.insert(copy.node_id());
+    }
     const bool is_lookup = request.method() == proto::LookupObjectRequest::descriptor()->name();
     return is_lookup ? later_page_.SerializeAsString() : "";
   }
@@ -181,6 +198,9 @@ class SliceReaderTest : public testing::Test {
       co_return response;
     }
     const BlockId block_id = BlockId::FromBytes(request.block_id()).value();
+    if (std::exchange(fails_next_read_, false)) {
+      co_return absl::NotFoundError("no such file");
+    }
     call.response_payload = payloads_[block_id.low()];
     response.set_chunk_checksums(ComputeChunkChecksums(block_id, 0, call.response_payload));
     co_return response;
@@ -191,6 +211,8 @@ class SliceReaderTest : public testing::Test {
   proto::LookupObjectResponse later_page_;
   std::vector<int> requested_indexes_;
   std::vector<uint32_t> busy_us_;
+  bool fails_next_read_ = false;
+  std::set<NodeId> reported_nodes_;
   FakeCluster cluster_{{.buffer_memory_bytes = kMiB, .cache_memory_bytes = 0},
                        std::bind_front(&SliceReaderTest::ServeMeta, this)};
   EventLoop& loop_ = cluster_.loop();
@@ -244,6 +266,19 @@ TEST_F(SliceReaderTest, TheSpeculativeReadOfAnOverwrittenObjectIsDiscarded) {
   ReadKey(/*index=*/0, /*node=*/0);
   EXPECT_THAT(ReadKey(/*index=*/1, /*node=*/0), Pair(ElementsAre(0), ElementsAre(0)));
   EXPECT_THAT(ReadKey(/*index=*/1, /*node=*/0), Pair(ElementsAre(0), IsEmpty()));
+}
+
+TEST_F(SliceReaderTest, ACopyThatOnlyTheHintListsIsNotReportedAsAbsent) {
+  ReadKey(/*index=*/0, /*node=*/0);
+  AnswerNextReadWithNotFound();
+  EXPECT_THAT(ReadKey(/*index=*/0, /*node=*/1), Pair(ElementsAre(0), ElementsAre(1)));
+  EXPECT_EQ(CountReportedCopies(), 0);
+}
+
+TEST_F(SliceReaderTest, AnAbsentCopyThatTheLookupListsIsReported) {
+  AnswerNextReadWithNotFound();
+  EXPECT_THAT(ReadReplicas({0, 0, 0}), ElementsAre(0, 1));
+  EXPECT_EQ(CountReportedCopies(), 1);
 }
 
 TEST_F(SliceReaderTest, TheHintFollowsACopyThatHasMoved) {

@@ -22,6 +22,7 @@ void SpeculativeRead::Start(const std::optional<RangeSpec>& range_spec) {
   STRIPELINE_CHECK(record.ParseFromString(hint->block_record));
   auto block = std::make_shared<ExtentBlock>(std::move(record), /*is_cached=*/false);
   location_ = block->location;
+  location_->is_speculative = true;
   slice_ = StartExtentRead(backend_, std::move(block), offset_, length_);
 }
 
@@ -36,6 +37,7 @@ std::shared_ptr<PendingSlice> SpeculativeRead::TakeSlice(const proto::BlockRecor
   // The copies may have changed since the hint.
   if (block.stripe_id() != location_->block.stripe_id()) location_->stripe.reset();
   location_->block = block;
+  location_->is_speculative = false;
   return slice;
 }
 
