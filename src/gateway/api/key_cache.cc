@@ -52,13 +52,15 @@ std::vector<std::set<std::string>> KeyCache::PrepareQueries(TimePoint now) {
   return queries;
 }
 
-// Every group has the root's keys, and a change of a key waits until all have it.
+// A revocation waits until every group with slots has it. An empty group may have stale keys.
 Task<absl::StatusOr<AccessKeys>> KeyCache::FetchFromAnyGroup(
     const std::set<std::string>& access_keys) {
   MetaGroups& meta = shared_.meta;
   const Duration timeout = meta.group_count() == 1 ? kDefaultMetaTimeout : kGroupTimeout;
   absl::StatusOr<AccessKeys> keys = absl::UnavailableError("every metadata group is down");
+  const std::vector<uint32_t> slot_counts = meta.CountSlots();
   for (GroupId group = kRootGroup; group < meta.group_count(); ++group) {
+    if (group != kRootGroup && slot_counts[group] == 0) continue;
     if (shared_.group_monitor.IsDown(group)) continue;
     keys = co_await FetchAccessKeys(meta.group(group), initial_, access_keys,
                                     /*ignores_suspension=*/false, timeout);
