@@ -29,12 +29,13 @@ from support.s3_peers import NODES_PER_RACK, RACK_COUNT, S3Server, run_minio, ru
 
 SYSTEMS = ("stripeline", "stripeline-https", "seaweedfs", "seaweedfs-synced", "minio")
 STATES = ("put", "get", "archived", "degraded", "decoded")
-# Without the cache, scrub and repair, every GET reaches the nodes and a degraded one stays so.
+# Without the cache, every GET reaches the nodes. Without compaction, extents name their blocks.
 SETTINGS = """
 [archive]
 link_share = 1.0
 [maintenance]
 scrub_rate = "1KiB/s"
+compaction_interval = "24h"
 [gateway]
 cache_memory = 0
 """
