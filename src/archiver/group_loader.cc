@@ -75,11 +75,9 @@ Task<absl::StatusOr<MetaResponseOf<Request>>> GroupLoader::Call(Request request)
 }
 
 Task<absl::Status> GroupLoader::LoadMore(Segment& segment) {
-  if (selection_.stripes().empty()) {
-    if (!selection_.prefix().empty() && !prefix_block_ids_) {
-      CO_RETURN_IF_ERROR(co_await LoadPrefixBlockIds());
-    }
-    co_return co_await LoadPages(segment);
+  if (selection_.stripes().empty()) co_return co_await LoadPages(segment);
+  if (!selection_.prefix().empty() && !has_listed_objects_) {
+    CO_RETURN_IF_ERROR(co_await ListPrefixObjects());
   }
   for (; next_stripe_index_ < selection_.stripes_size(); ++next_stripe_index_) {
     const proto::ListedStripe& stripe = selection_.stripes(next_stripe_index_);
@@ -107,17 +105,28 @@ Task<absl::Status> GroupLoader::ListSample(size_t block_count, Segment& segment)
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> GroupLoader::LoadPrefixBlockIds() {
+Task<absl::Status> GroupLoader::MatchPrefix(const proto::SelectColdBlocksResponse& page) {
+  if (selection_.prefix().empty()) co_return absl::OkStatus();
+  for (const proto::ColdBlock& cold : page.blocks()) {
+    if (cold.has_prefix()) {
+      prefix_block_ids_.insert(cold.block().block_id());
+    } else if (cold.block().is_packed() && !has_listed_objects_) {
+      CO_RETURN_IF_ERROR(co_await ListPrefixObjects());
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> GroupLoader::ListPrefixObjects() {
   proto::ListPackedBlocksRequest request;
   request.set_bucket(selection_.bucket());
   request.set_prefix(selection_.prefix());
-  absl::flat_hash_set<std::string> block_ids;
   do {
     CO_ASSIGN_OR_RETURN(const auto page, co_await Call(request));
-    block_ids.insert(page.block_ids().begin(), page.block_ids().end());
+    prefix_block_ids_.insert(page.block_ids().begin(), page.block_ids().end());
     request.set_page_token(page.next_page_token());
   } while (!request.page_token().empty());
-  prefix_block_ids_ = std::move(block_ids);
+  has_listed_objects_ = true;
   co_return absl::OkStatus();
 }
 
@@ -125,8 +134,8 @@ bool GroupLoader::IsSelected(const proto::BlockRecord& record) const {
   const int64_t cutoff_ms = request_.written_before_unix_ms();
   return !record.block_id().empty() && IsArchivable(record) &&
          (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms) &&
-         (!prefix_block_ids_ || !record.is_packed() ||
-          prefix_block_ids_->contains(record.block_id()));
+         (selection_.prefix().empty() || !record.is_packed() ||
+          prefix_block_ids_.contains(record.block_id()));
 }
 
 Task<absl::Status> GroupLoader::SealOpenBlocks(std::vector<proto::BlockRecord*> records) {
@@ -163,6 +172,7 @@ Task<absl::Status> GroupLoader::LoadPages(Segment& segment) {
 
 Task<absl::Status> GroupLoader::AddPage(const proto::SelectColdBlocksRequest& request,
                                         proto::SelectColdBlocksResponse& page, Segment& segment) {
+  CO_RETURN_IF_ERROR(co_await MatchPrefix(page));
   const double weight = page.is_sample() ? 1 / request.sample_fraction() : 1;
   CO_ASSIGN_OR_RETURN(SkipSummary recently_read, co_await CountRecentlyRead(request, page));
   recently_read.block_count = ScaleCount(recently_read.block_count, weight);
@@ -195,7 +205,7 @@ Task<absl::StatusOr<SkipSummary>> GroupLoader::CountRecentlyRead(
   const Duration unread_for = std::chrono::milliseconds(selection_.unread_for_ms());
   SkipSummary summary{.reason = "recently-read",
                       .detail = "the block was read in the last " + FormatDuration(unread_for)};
-  if (!prefix_block_ids_ || page.recently_read_block_count() == 0) {
+  if (selection_.prefix().empty() || page.recently_read_block_count() == 0) {
     summary.block_count = page.recently_read_block_count();
     summary.bytes = page.recently_read_bytes();
     co_return summary;
@@ -205,6 +215,7 @@ Task<absl::StatusOr<SkipSummary>> GroupLoader::CountRecentlyRead(
   request.clear_last_read_before_unix_ms();
   request.set_through_write_sequence(page.next_after_write_sequence());
   CO_ASSIGN_OR_RETURN(const auto full_page, co_await Call(std::move(request)));
+  CO_RETURN_IF_ERROR(co_await MatchPrefix(full_page));
   absl::flat_hash_set<uint64_t> unread_sequences;
   for (const proto::ColdBlock& cold : page.blocks()) {
     unread_sequences.insert(cold.block().write_sequence());

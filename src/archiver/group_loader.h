@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -53,7 +52,9 @@ class GroupLoader {
  private:
   template <typename Request>
   Task<absl::StatusOr<MetaResponseOf<Request>>> Call(Request request);
-  Task<absl::Status> LoadPrefixBlockIds();
+  // Completes `prefix_block_ids_` for the blocks of `page`, if possible without listing objects.
+  Task<absl::Status> MatchPrefix(const proto::SelectColdBlocksResponse& page);
+  Task<absl::Status> ListPrefixObjects();
   bool IsSelected(const proto::BlockRecord& record) const;
   // Replaces the open ones of `records` by their sealed form, or by an empty record if they are
   // gone.
@@ -73,8 +74,9 @@ class GroupLoader {
   const proto::ArchiveSelection& selection_ = query_.selection;
   proto::SelectColdBlocksRequest request_;
   ColdBlockPager pager_{request_};
-  // With a prefix: the packed blocks that hold one of its objects.
-  std::optional<absl::flat_hash_set<std::string>> prefix_block_ids_;
+  // The packed blocks that are known to hold an object with the prefix.
+  absl::flat_hash_set<std::string> prefix_block_ids_;
+  bool has_listed_objects_ = false;
   absl::flat_hash_set<std::string> listed_block_ids_;
   int next_stripe_index_ = 0;
   bool is_sampling_ = false;

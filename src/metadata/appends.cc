@@ -6,11 +6,13 @@
 #include <utility>
 #include <vector>
 
+#include "base/version.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
 #include "metadata/copy_holder.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
+#include "metadata/key_summary.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
@@ -25,7 +27,9 @@ constexpr size_t kWriteBudgetBytes = 512 * kKiB;
 // The bytes that an applied append has added, and the published frames among them.
 struct AppendedRange {
   const proto::BlockAppend* append = nullptr;
+  uint64_t write_sequence = 0;                             // Of the block.
   std::vector<std::pair<uint64_t, uint64_t>> used_ranges;  // Begin and end offsets.
+  std::vector<std::string_view> keys;
 };
 using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
 
@@ -39,20 +43,23 @@ absl::Status CheckHolders(Transaction& state, const proto::WrittenBlock& block) 
   return absl::OkStatus();
 }
 
-bool CreateBlock(Transaction& state, const proto::BlockAppend& append) {
+bool CreateBlock(Transaction& state, AppendedRange& range) {
+  const proto::BlockAppend& append = *range.append;
   const proto::WrittenBlock& written = append.block();
   if (!CheckWrittenBlock(state, written.block_id(), written).ok()) return false;
   proto::BlockRecord block = MakeDataBlock(state, written, append.bucket());
   block.set_is_packed(true);
   block.set_is_open(true);
   InsertBlock(state, block);
+  range.write_sequence = block.write_sequence();
   auto write = state.Get<proto::OperationRecord>(MakeKey(Table::kOperation, block.block_id()));
   FinishOperation(state, write, proto::OPERATION_COMMITTED);
   return true;
 }
 
 // Any change of a block's copies seals it, so an open block has the three that it started with.
-bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
+bool ExtendBlock(Transaction& state, AppendedRange& range) {
+  const proto::BlockAppend& append = *range.append;
   const proto::WrittenBlock& written = append.block();
   const std::optional<proto::BlockRecord> block = state.FindBlock(written.block_id());
   if (!block || !block->is_open() || block->length() != append.previous_length()) return false;
@@ -63,6 +70,7 @@ bool ExtendBlock(Transaction& state, const proto::BlockAppend& append) {
   proto::BlockRecord after = *block;
   SetBlockContents(state, written, after);
   GrowBlock(state, *block, after);
+  range.write_sequence = block->write_sequence();
   return true;
 }
 
@@ -123,11 +131,27 @@ proto::CommitAppendsResponse::WriteResult RunWrite(Transaction& state,
   *result.mutable_change() = *std::move(change);
   if (result.change().outcome() != proto::OBJECT_OK) return result;
   for (const proto::Extent& frame : write.frames()) {
-    ranges.at(frame.block_id())
-        .used_ranges.emplace_back(frame.offset() - frame.header_length(),
-                                  frame.offset() + frame.length());
+    AppendedRange& range = ranges.at(frame.block_id());
+    range.keys.push_back(write.key());
+    range.used_ranges.emplace_back(frame.offset() - frame.header_length(),
+                                   frame.offset() + frame.length());
   }
   return result;
+}
+
+// A summary must cover every append, so it starts only once no older version can be the writer.
+void SummarizeKeys(Transaction& state, const AppendedRange& range) {
+  const std::string key = MakeKey(Table::kUnarchived, range.write_sequence);
+  auto entry = state.Get<proto::UnarchivedRecord>(key);
+  bool is_changed = !entry.has_keys();
+  if (is_changed && (range.append->previous_length() > 0 ||
+                     state.GetOrDefault<proto::ClusterRecord>(kClusterKey).format_version() <=
+                         kPreviousProtocolVersion)) {
+    return;
+  }
+  proto::KeySummary& summary = *entry.mutable_keys();
+  for (const std::string_view object_key : range.keys) is_changed |= AddKey(object_key, summary);
+  if (is_changed) state.Put(key, entry);
 }
 
 absl::Status ReleaseUnusedBytes(Transaction& state, AppendedRange& range) {
@@ -170,9 +194,10 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
     absl::Status holder_status = CheckHolders(state, append.block());
     // The client repeats the transaction.
     if (absl::IsUnavailable(holder_status)) return holder_status;
+    AppendedRange range{.append = &append};
     if (holder_status.ok() &&
-        (append.previous_length() == 0 ? CreateBlock(state, append) : ExtendBlock(state, append))) {
-      ranges[block_id].append = &append;
+        (append.previous_length() == 0 ? CreateBlock(state, range) : ExtendBlock(state, range))) {
+      ranges[block_id] = std::move(range);
     } else {
       response.add_refused_block_ids(block_id);
       ConfirmErasedBlockLength(state, append);
@@ -200,6 +225,7 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       return absl::UnavailableError(result.error_message());
     }
   }
+  for (const auto& [block_id, range] : ranges) SummarizeKeys(state, range);
   for (auto& [block_id, range] : ranges) RETURN_IF_ERROR(ReleaseUnusedBytes(state, range));
   ReleaseExtents(state, released);
   for (int index = 0; index < request.sealed_block_ids_size(); ++index) {

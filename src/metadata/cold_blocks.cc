@@ -6,6 +6,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/block_sample.h"
 #include "metadata/handlers.h"
+#include "metadata/key_summary.h"
 #include "metadata/object_codec.h"
 
 namespace stripeline::metadata {
@@ -54,6 +55,10 @@ void StoreRead(Transaction& state, const std::string& block_id) {
 void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& request,
                int64_t reads_lost_at_unix_ms, const proto::UnarchivedRecord& entry,
                proto::SelectColdBlocksResponse& response) {
+  const PrefixMatch match = request.prefix().empty() || !entry.has_keys()
+                                ? PrefixMatch::kUnknown
+                                : MatchPrefix(entry.keys(), request.prefix());
+  if (match == PrefixMatch::kNoKey) return;
   proto::BlockRecord block = state.GetBlock(entry.block_id());
   if (!request.bucket().empty() && block.bucket() != request.bucket()) return;
   if (!block.is_packed() && !block.key().starts_with(request.prefix())) return;
@@ -66,7 +71,9 @@ void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& reques
     response.set_recently_read_bytes(response.recently_read_bytes() + block.length());
     return;
   }
-  *response.add_blocks()->mutable_block() = std::move(block);
+  proto::ColdBlock& cold = *response.add_blocks();
+  *cold.mutable_block() = std::move(block);
+  cold.set_has_prefix(match == PrefixMatch::kSomeKey);
 }
 
 }  // namespace

@@ -156,6 +156,8 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
 }
 
 void ReplaceBlock(Transaction& state, proto::BlockRecord source, proto::BlockRecord& shortened) {
+  const std::string entry_key = MakeKey(Table::kUnarchived, source.write_sequence());
+  auto entry = state.GetOrDefault<proto::UnarchivedRecord>(entry_key);
   if (!shortened.deleted()) {
     const ByteRanges live_ranges = MapLiveRanges(state, source, shortened);
     MarkUnconfirmedReplacement(
@@ -172,6 +174,11 @@ void ReplaceBlock(Transaction& state, proto::BlockRecord source, proto::BlockRec
     state.Put(MakeKey(Table::kForward, GetOriginalId(shortened)), forward);
   }
   InsertBlock(state, shortened);
+  if (entry.has_keys() && IsArchivable(shortened) &&
+      shortened.write_sequence() == source.write_sequence()) {
+    entry.set_block_id(shortened.block_id());
+    state.Put(entry_key, entry);
+  }
 }
 
 absl::StatusOr<proto::AttemptResult> CommitCompaction(
