@@ -41,9 +41,10 @@ TEST_F(AppendsTest, ObjectsShareABlockThatGrowsWithEachCommit) {
 
 TEST_F(AppendsTest, AnAppendWritesOnlyItsObjectItsBlockItsResultAndOneCounterShard) {
   TestPackedBlock block = OpenBlock();
-  Call(block.Append({{"a", "first"}}));
+  // The summary of the block's keys changes until it covers their directory.
+  for (char name = '0'; name <= '9'; ++name) Call(block.Append({{std::string("a/") + name, "x"}}));
   std::set<std::string> counter_keys;
-  for (const char* key : {"b", "c"}) {
+  for (const char* key : {"a/b", "a/c"}) {
     BufferedTransaction transaction(store_);
     ASSERT_TRUE(RunTransaction(transaction, environment_, Wrap(block.Append({{key, "x"}}))).ok());
     std::multiset<char> tables;
@@ -171,6 +172,19 @@ TEST_F(AppendsTest, ADeleteOfManySmallObjectsReleasesThemAtOnce) {
   Call(block.Append(objects));
   Call(deletion);
   EXPECT_EQ(GetSpace().replicated_block_count(), 0);
+}
+
+TEST_F(AppendsTest, ASelectionByPrefixKnowsTheKeysOfAPackedBlock) {
+  TestPackedBlock block = OpenBlock();
+  Call(block.Append({{"audio/1", "first"}}));
+  Call(block.Append({{"video/1", "second"}}));
+  proto::SelectColdBlocksRequest request;
+  request.set_prefix("photos/");
+  EXPECT_EQ(Call(request).blocks_size(), 0);
+  request.set_prefix("video/");
+  const proto::SelectColdBlocksResponse page = Call(request);
+  ASSERT_EQ(page.blocks_size(), 1);
+  EXPECT_TRUE(page.blocks(0).has_prefix());
 }
 
 TEST_F(AppendsTest, ABlockIsAsOldAsItsLastAppend) {
