@@ -50,6 +50,7 @@ Task<absl::StatusOr<std::unique_ptr<BatchRun>>> BatchRun::Create(
   EngineOptions options =
       MakeEngineOptions(selection, run->segment_, services.config, job_id.low());
   options.window = window;
+  options.defers_regrouping = true;
   options.ledger.archiver = services.location;
   options.customer_rates = services.directory.customer_rates();
   Topology topology = services.directory.topology();
@@ -98,6 +99,11 @@ Task<void> BatchRun::Run(JobRecorder& recorder) {
                        now < services_.directory.links_idle_at());
     Decisions decisions = engine_->Poll(now);
     ReserveAttempts(engine_->CountWaitingStripes());
+    for (const std::shared_ptr<Regrouping>& regrouping : decisions.regroupings) {
+      Spawn(services_.executor, [&pool = services_.planning_pool, regrouping]() -> Task<void> {
+        co_await pool.Run([&] { regrouping->Run(); });
+      });
+    }
     for (Admission& admission : decisions.admissions) StartAttempt(std::move(admission));
     for (const RateChange& change : decisions.rate_changes) {
       recorder.RecordRateChange(change, now);

@@ -17,6 +17,8 @@ namespace {
 // must lag behind the others by both.
 constexpr double kMinRegroupingLagSeconds = 2;
 constexpr double kMinRegroupingLagFraction = 0.3;
+// A regrouping of this many blocks takes about 20 ms.
+constexpr size_t kMaxUndeferredBlockCount = 500;
 // The part of a link that grouping may use even if the attempts in flight need all of its time.
 constexpr double kMinGroupingRateFraction = 0.1;
 // An attempt without a useful hedge is examined again after this long.
@@ -105,6 +107,7 @@ Decisions BatchEngine::Poll(TimePoint now) {
   }
   next_poll_time_ = is_pool_filling_ && !is_paused_ ? now : transfers_.next_round_time();
   queue_.SkipRemainder();
+  decisions.regroupings = std::exchange(deferred_regroupings_, {});
   decisions.superseded_attempts = std::exchange(superseded_ids_, {});
   std::erase_if(decisions.superseded_attempts,
                 [this](AttemptId id) { return !attempts_.contains(id); });
@@ -275,9 +278,7 @@ void BatchEngine::RunRound(TimePoint now, std::vector<AttemptId>& admitted_ids) 
   transfers_.BeginRound(now);
   if (!is_paused_) {
     RegroupIfUnbalanced();
-    if (queue_.NeedsRegrouping(CountWaitingStripes())) {
-      queue_.RegroupBlocks(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
-    }
+    RegroupUngroupedBlocks();
     is_pool_filling_ = pool_.Refill(now, !attempts_.empty());
   }
   pricer_.Refresh(transfers_.remaining_bytes(), queue_.open_count());
@@ -361,18 +362,48 @@ void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_id
   }
 }
 
-// Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again
-// moves them to their other racks for free.
-void BatchEngine::RegroupIfUnbalanced() {
-  if (futile_regrouping_failure_count_ == progress_.failed_attempts) return;
-  const size_t waiting_count = CountWaitingStripes();
+bool BatchEngine::RunOrDefer(const std::shared_ptr<Regrouping>& regrouping) {
+  if (options_.defers_regrouping && regrouping->indexes().size() > kMaxUndeferredBlockCount) {
+    deferred_regroupings_.push_back(regrouping);
+    return true;
+  }
+  regrouping->Run();
+  return false;
+}
+
+void BatchEngine::RegroupUngroupedBlocks() {
+  if (queue_.NeedsRegrouping(CountWaitingStripes())) {
+    pending_regrouping_ =
+        queue_.BeginRegrouping(nodes_.GetExpectedTopology(), GetPayloadRates(topology_, ledger()));
+    RunOrDefer(pending_regrouping_);
+  }
+  if (pending_regrouping_ && pending_regrouping_->is_done()) {
+    queue_.EndRegrouping(*std::exchange(pending_regrouping_, nullptr));
+  }
+}
+
+bool BatchEngine::IsUnbalanced() const {
   const double reference_s = pricer_.reference_backlog_s();
-  const double lag_s = pricer_.longest_backlog_s() - reference_s;
-  if (waiting_count > regrouping_stripe_count_ || waiting_count <= attempts_.size() ||
-      lag_s < std::max(kMinRegroupingLagSeconds, kMinRegroupingLagFraction * reference_s)) {
+  return futile_regrouping_failure_count_ != progress_.failed_attempts &&
+         CountWaitingStripes() <= regrouping_stripe_count_ &&
+         pricer_.longest_backlog_s() - reference_s >=
+             std::max(kMinRegroupingLagSeconds, kMinRegroupingLagFraction * reference_s);
+}
+
+// Prices can move a stripe off its core rack only by further crossings. Grouping its blocks again
+// moves them to their other racks for free. Stripes start while a deferred regrouping runs, so that
+// is only a trial. Most gain nothing; one that gains is repeated here.
+void BatchEngine::RegroupIfUnbalanced() {
+  if (pending_trial_ ? !pending_trial_->is_done() : !IsUnbalanced()) return;
+  const std::shared_ptr<Regrouping> trial = std::exchange(pending_trial_, nullptr);
+  if (trial && !trial->result().ok()) {
+    futile_regrouping_failure_count_ = progress_.failed_attempts;
     return;
   }
+  const size_t waiting_count = CountWaitingStripes();
+  if (waiting_count <= attempts_.size()) return;
   regrouping_stripe_count_ = waiting_count / 2;
+  const double reference_s = pricer_.reference_backlog_s();
   std::vector<double> rates = GetPayloadRates(topology_, ledger());
   for (const LinkId link : topology_.links()) {
     const double running_s = transfers_.remaining_bytes()[link] / ledger().GetDeliveredRate(link);
@@ -382,8 +413,16 @@ void BatchEngine::RegroupIfUnbalanced() {
   for (const auto& [id, attempt] : attempts_) running_stripes.insert(attempt.stripe);
   std::vector<StripeIndex> stripes = queue_.ListOpenStripes();
   std::erase_if(stripes, [&](StripeIndex stripe) { return running_stripes.contains(stripe); });
-  const auto batch = queue_.FindFasterGrouping(stripes, nodes_.GetExpectedTopology(), rates);
-  if (!batch) {
+  const auto regrouping =
+      queue_.CreateFasterGrouping(stripes, nodes_.GetExpectedTopology(), std::move(rates));
+  if (trial) {
+    regrouping->Run();
+  } else if (RunOrDefer(regrouping)) {
+    pending_trial_ = regrouping;
+    return;
+  }
+  const absl::StatusOr<Batch>& batch = regrouping->result();
+  if (!batch.ok()) {
     futile_regrouping_failure_count_ = progress_.failed_attempts;
     return;
   }

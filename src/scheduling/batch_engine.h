@@ -37,6 +37,9 @@ struct EngineOptions {
   // Runs this many times the attempts, each that much slower. 1 is fastest if flows reach their
   // rates (journal/scheduling.md); more helps where one flow cannot, as on a long round trip.
   int concurrency_factor = 1;
+  // Whether the caller runs large regroupings, so that Poll() does not block. The model has no
+  // need.
+  bool defers_regrouping = false;
 };
 
 // Schedules one batch: groups its blocks, plans each stripe, admits it when its links have room,
@@ -141,7 +144,11 @@ class BatchEngine {
   // Returns whether a hedge would only take the machines' time from other attempts.
   bool AreMachinesBusy(TimePoint now) const;
   void StartHedges(TimePoint now, std::vector<AttemptId>& admitted_ids);
+  void RegroupUngroupedBlocks();
+  bool IsUnbalanced() const;
   void RegroupIfUnbalanced();
+  // Returns true if `regrouping` is left to the caller. Otherwise runs it.
+  bool RunOrDefer(const std::shared_ptr<Regrouping>& regrouping);
   // Returns none unless a budget has changed since the last call.
   std::vector<AttemptId> FindStarvedAttempts();
   std::optional<AttemptId> StartAttempt(Candidate& candidate, TimePoint now);
@@ -168,7 +175,10 @@ class BatchEngine {
   size_t regrouping_stripe_count_ = 0;   // RegroupIfUnbalanced() waits until so few are left.
   // The failed attempts when regrouping last gained nothing. It waits for a further one.
   std::optional<uint64_t> futile_regrouping_failure_count_;
-  uint64_t checked_budget_revision_ = 0;  // By FindStarvedAttempts().
+  std::shared_ptr<Regrouping> pending_regrouping_;                 // Of RegroupUngroupedBlocks().
+  std::shared_ptr<Regrouping> pending_trial_;                      // Of RegroupIfUnbalanced().
+  std::vector<std::shared_ptr<Regrouping>> deferred_regroupings_;  // Since the last Poll().
+  uint64_t checked_budget_revision_ = 0;                           // By FindStarvedAttempts().
   bool is_paused_ = false;
   bool is_pool_filling_ = true;
   TimePoint next_poll_time_;

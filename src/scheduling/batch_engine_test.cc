@@ -86,6 +86,7 @@ class EngineDriver {
   TimePoint now;
   std::function<bool(const Admission&)> should_fail = [](const Admission&) { return false; };
   std::vector<Admission> admissions;
+  std::vector<std::shared_ptr<Regrouping>> regroupings;
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
   double max_stripes_per_s = kUnlimitedRate;  // Of all attempts together.
@@ -141,6 +142,8 @@ class EngineDriver {
 
   // A decrease takes effect one step late.
   void ApplyDecisions(const Decisions& decisions) {
+    regroupings.insert(regroupings.end(), decisions.regroupings.begin(),
+                       decisions.regroupings.end());
     ApplyPendingDecreases();
     for (const Admission& admission : decisions.admissions) {
       running_[admission.attempt] = {.admission = admission};
@@ -451,6 +454,24 @@ TEST(BatchEngineTest, RegroupsTheOtherBlocksOfRemovedOnes) {
   EXPECT_EQ(driver.archived_blocks.size(), 490);
   EXPECT_EQ(*driver.archived_blocks.begin(), 10);
   EXPECT_EQ(driver.CountSkipped("deleted"), 10);
+}
+
+TEST(BatchEngineTest, DeferredRegroupingLeavesOutTheBlocksRemovedMeanwhile) {
+  EngineDriver driver(3000, {.defers_regrouping = true});
+  for (BlockIndex index = 0; index < 1000; ++index) driver.engine->RemoveBlock(index);
+  driver.RunFor(30s);
+  ASSERT_FALSE(driver.regroupings.empty());
+  EXPECT_FALSE(driver.engine->is_finished());
+  const std::span<const BlockIndex> indexes = driver.regroupings.front()->indexes();
+  const std::vector<BlockIndex> removed(indexes.begin(), indexes.begin() + 10);
+  for (const BlockIndex index : removed) driver.engine->RemoveBlock(index);
+  for (int step = 0; step < 100; ++step) {
+    for (const auto& regrouping : std::exchange(driver.regroupings, {})) regrouping->Run();
+    driver.RunFor(1s);
+  }
+  ASSERT_TRUE(driver.engine->is_finished());
+  EXPECT_EQ(driver.archived_blocks.size(), 1990);
+  for (const BlockIndex index : removed) EXPECT_FALSE(driver.archived_blocks.contains(index));
 }
 
 TEST(BatchEngineTest, StripesStayInOneGroupAndASkippedGroupHoldsUpNoOther) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/clock.h"
 #include "planning/plan.h"
 #include "planning/plan_flows.h"
+#include "scheduling/regrouping.h"
 #include "scheduling/transfer.h"
 #include "striping/block.h"
 #include "topology/topology.h"
@@ -30,6 +32,9 @@ struct Admission {
 };
 
 struct Decisions {
+  // With EngineOptions::defers_regrouping: call Run() of each, on any thread. A later Poll()
+  // notices.
+  std::vector<std::shared_ptr<Regrouping>> regroupings;
   std::vector<Admission> admissions;
   std::vector<RateChange> rate_changes;
   // Attempts to abort, since they were planned for higher caps. See TransferScheduler::IsStarved().

@@ -18,8 +18,6 @@ constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 10s;
 
 constexpr size_t kRegroupBlocksPerWaitingStripe = 5;
-// A smaller difference of two solved times is within the solver's error.
-constexpr double kMaxRegroupedTimeRatio = 0.9;
 
 }  // namespace
 
@@ -132,26 +130,46 @@ void StripeQueue::SkipGroup(uint8_t group) {
 bool StripeQueue::NeedsRegrouping(size_t waiting_stripe_count) const {
   const size_t min_count = std::clamp<size_t>(waiting_stripe_count * kRegroupBlocksPerWaitingStripe,
                                               kStripeBlockCount, kRegroupBlockCount);
-  return has_new_ungrouped_ && ungrouped_.size() >= min_count;
+  return !is_regrouping_ && has_new_ungrouped_ && ungrouped_.size() >= min_count;
 }
 
-void StripeQueue::RegroupBlocks(const Topology& topology, std::span<const double> link_rates) {
+std::shared_ptr<Regrouping> StripeQueue::BeginRegrouping(Topology topology,
+                                                         std::vector<double> link_rates) {
   const size_t kept_count = ungrouped_.size() - std::min(ungrouped_.size(), kRegroupBlockCount);
   std::vector<BlockIndex> indexes(ungrouped_.begin() + static_cast<ptrdiff_t>(kept_count),
                                   ungrouped_.end());
   ungrouped_.resize(kept_count);
   has_new_ungrouped_ = kept_count > 0;
-  const absl::StatusOr<Batch> batch = GroupBlocks(indexes, topology, link_rates);
-  if (!batch.ok()) {
-    for (const BlockIndex index : indexes) SkipBlock(index, "failed", batch.status().ToString());
-    return;
-  }
-  AddBatch(*batch);
+  is_regrouping_ = true;
+  options_.striping.seed = MixBits(options_.striping.seed);
+  return std::make_shared<Regrouping>(std::move(topology), std::move(link_rates), options_, blocks_,
+                                      std::move(indexes));
 }
 
-std::optional<Batch> StripeQueue::FindFasterGrouping(std::span<const StripeIndex> stripes,
-                                                     const Topology& topology,
-                                                     std::span<const double> link_rates) {
+void StripeQueue::EndRegrouping(const Regrouping& regrouping) {
+  is_regrouping_ = false;
+  const absl::StatusOr<Batch>& batch = regrouping.result();
+  if (!batch.ok()) {
+    const std::string cause = batch.status().ToString();
+    for (const BlockIndex index : regrouping.indexes()) SkipBlock(index, "failed", cause);
+    return;
+  }
+  const auto first_stripe = static_cast<StripeIndex>(stripes_.size());
+  AddBatch(*batch);
+  // Blocks may have been removed meanwhile, and groups skipped.
+  const auto is_removed = [this](BlockIndex index) {
+    if (IsGroupSkipped(blocks_[index].group)) SkipBlockOfSkippedGroup(index);
+    return block_outcomes_[index] != kPending;
+  };
+  std::erase_if(ungrouped_, is_removed);
+  for (StripeIndex stripe = first_stripe; stripe < stripes_.size(); ++stripe) {
+    if (std::ranges::any_of(groups_[stripe].blocks, is_removed)) DissolveStripe(stripe);
+  }
+}
+
+std::shared_ptr<Regrouping> StripeQueue::CreateFasterGrouping(std::span<const StripeIndex> stripes,
+                                                              Topology topology,
+                                                              std::vector<double> link_rates) {
   std::vector<BlockIndex> indexes = ungrouped_;
   std::vector<StripeGroup> groups;
   for (const StripeIndex stripe : stripes) {
@@ -159,13 +177,9 @@ std::optional<Batch> StripeQueue::FindFasterGrouping(std::span<const StripeIndex
     std::ranges::copy_if(members, std::back_inserter(indexes),
                          [this](BlockIndex index) { return block_outcomes_[index] == kPending; });
   }
-  absl::StatusOr<Batch> batch = GroupBlocks(indexes, topology, link_rates);
-  if (!batch.ok() || batch->stripes.size() < stripes.size()) return std::nullopt;
-  const double current_s = SolveBatch(topology, link_rates, blocks_, groups, options_).makespan_s *
-                           static_cast<double>(batch->stripes.size()) /
-                           static_cast<double>(stripes.size());
-  if (batch->solution.makespan_s >= kMaxRegroupedTimeRatio * current_s) return std::nullopt;
-  return *std::move(batch);
+  options_.striping.seed = MixBits(options_.striping.seed);
+  return std::make_shared<Regrouping>(std::move(topology), std::move(link_rates), options_, blocks_,
+                                      std::move(indexes), groups);
 }
 
 void StripeQueue::ReplaceStripes(std::span<const StripeIndex> stripes, const Batch& batch) {
@@ -188,7 +202,9 @@ std::vector<StripeIndex> StripeQueue::ListOpenStripes() const {
 }
 
 void StripeQueue::SkipRemainder() {
-  if (open_count_ > 0 || (has_new_ungrouped_ && ungrouped_.size() >= kStripeBlockCount)) return;
+  if (open_count_ > 0 || is_regrouping_ ||
+      (has_new_ungrouped_ && ungrouped_.size() >= kStripeBlockCount))
+    return;
   for (const BlockIndex index : std::exchange(ungrouped_, {})) {
     SkipBlock(index, GetSkipReasonName(SkipReason::kRemainder), "fewer than ten blocks were left");
   }
@@ -208,22 +224,6 @@ std::optional<std::string> StripeQueue::GetSkipReason(BlockIndex index) const {
   const uint8_t outcome = block_outcomes_.at(index);
   if (outcome == kPending || outcome == kArchived) return std::nullopt;
   return skipped_[outcome - 1].reason;
-}
-
-absl::StatusOr<Batch> StripeQueue::GroupBlocks(std::vector<BlockIndex> indexes,
-                                               const Topology& topology,
-                                               std::span<const double> link_rates) {
-  std::ranges::sort(indexes);
-  std::vector<Block> subset;
-  subset.reserve(indexes.size());
-  for (const BlockIndex index : indexes) subset.push_back(blocks_[index]);
-  options_.striping.seed = MixBits(options_.striping.seed);
-  ASSIGN_OR_RETURN(Batch batch, PrepareBatch(topology, link_rates, subset, options_));
-  for (StripeGroup& group : batch.stripes) {
-    for (BlockIndex& index : group.blocks) index = indexes[index];
-  }
-  for (SkippedBlock& skipped : batch.skipped) skipped.block = indexes[skipped.block];
-  return batch;
 }
 
 void StripeQueue::AddBatch(const Batch& batch) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,12 +16,13 @@
 #include "base/ids.h"
 #include "planning/batch.h"
 #include "scheduling/batch_types.h"
+#include "scheduling/regrouping.h"
 
 namespace stripeline {
 
 using StripeIndex = uint32_t;
 inline constexpr StripeIndex kNoStripe = std::numeric_limits<StripeIndex>::max();
-// Regrouping runs inside BatchEngine::Poll(), so one call handles a bounded number of blocks.
+// A regrouping may run inside BatchEngine::Poll(), so it handles a bounded number of blocks.
 inline constexpr size_t kRegroupBlockCount = 50'000;
 
 // Tracks every block of a batch until it is archived or skipped. A block is in one stripe, or is
@@ -53,12 +55,14 @@ class StripeQueue {
   // Returns whether the ungrouped blocks are many, or a large part of the work that is left.
   // Waiting gives better stripes, but one that needs a slow link must not come last.
   bool NeedsRegrouping(size_t waiting_stripe_count) const;
-  void RegroupBlocks(const Topology& topology, std::span<const double> link_rates);
-  // Returns new stripes for the ungrouped blocks and those of `stripes`, if they would end sooner.
-  std::optional<Batch> FindFasterGrouping(std::span<const StripeIndex> stripes,
-                                          const Topology& topology,
-                                          std::span<const double> link_rates);
-  // `batch` is the result of FindFasterGrouping() for `stripes`, which are all the waiting ones.
+  // Hands out ungrouped blocks, which count as pending until EndRegrouping().
+  std::shared_ptr<Regrouping> BeginRegrouping(Topology topology, std::vector<double> link_rates);
+  void EndRegrouping(const Regrouping& regrouping);
+  // Returns the search for faster stripes for the ungrouped blocks and those of `stripes`.
+  std::shared_ptr<Regrouping> CreateFasterGrouping(std::span<const StripeIndex> stripes,
+                                                   Topology topology,
+                                                   std::vector<double> link_rates);
+  // `batch` is the result of CreateFasterGrouping() for `stripes`, which are all the waiting ones.
   void ReplaceStripes(std::span<const StripeIndex> stripes, const Batch& batch);
   std::vector<StripeIndex> ListOpenStripes() const;
   // Skips the ungrouped blocks if no stripe is left that could add to them.
@@ -79,7 +83,7 @@ class StripeQueue {
     return rack < queues_.size() ? queues_[rack].size() : 0;
   }
   size_t open_count() const { return open_count_; }
-  bool is_finished() const { return open_count_ == 0 && ungrouped_.empty(); }
+  bool is_finished() const { return open_count_ == 0 && ungrouped_.empty() && !is_regrouping_; }
   const std::string& last_failure_cause() const { return last_failure_cause_; }
 
  private:
@@ -90,9 +94,6 @@ class StripeQueue {
     bool has_removed_block = false;
   };
 
-  // Returns PrepareBatch() of some blocks, with indexes into `blocks_`.
-  absl::StatusOr<Batch> GroupBlocks(std::vector<BlockIndex> indexes, const Topology& topology,
-                                    std::span<const double> link_rates);
   void AddBatch(const Batch& batch);
   void AddStripe(const StripeGroup& group);
   void AddSkippedBlock(const SkippedBlock& skipped);
@@ -116,6 +117,7 @@ class StripeQueue {
   std::vector<BlockIndex> ungrouped_;
   std::bitset<kMaxGroupCount> skipped_groups_;
   bool has_new_ungrouped_ = false;
+  bool is_regrouping_ = false;
   size_t queued_count_ = 0;
   size_t open_count_ = 0;
   uint64_t selected_bytes_ = 0;
