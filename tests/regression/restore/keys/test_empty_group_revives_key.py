@@ -16,17 +16,19 @@ def test_revoked_key_stays_revoked_while_only_an_empty_group_answers(create_clus
     cluster.run("cluster", "up", "--dir", cluster.directory, "--meta-groups", 2)
     cluster.stop()
     cluster.start()
+    root_voters = list_group_voters(0)
+    empty_voters = {entry["name"] for entry in cluster.list_processes("meta")} - set(root_voters)
     s3 = cluster.create_s3_client(key)
     s3.put_object(Bucket="media", Key="secret", Body=b"contents")
 
-    cluster.pause(*list_group_voters(1))
+    cluster.pause(*empty_voters)
     cluster.run("key", "revoke", key["access_key"])
-    cluster.pause(*list_group_voters(0))
-    cluster.resume(*list_group_voters(1))
+    cluster.pause(*root_voters)
+    cluster.resume(*empty_voters)
     time.sleep(4)  # The gateway's copy of the key expires.
     with ThreadPoolExecutor(1) as pool:
         response = pool.submit(s3.get_object, Bucket="media", Key="secret")
         time.sleep(3)  # Enough to ask the empty group.
-        cluster.resume(*list_group_voters(0))
+        cluster.resume(*root_voters)
         with pytest.raises(botocore.exceptions.ClientError, match="InvalidAccessKeyId|Unavailable"):
             response.result()
