@@ -36,6 +36,7 @@ from support.storage import (
 
 FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 FIXTURE_NAMES = ["format-1", "format-2", "format-2-manifests", "format-3"]
+GROUPS_FIXTURE_NAME = "format-3-groups"
 TOPOLOGY = {
     "rack_count": 5,
     "nodes_per_rack": 4,
@@ -76,9 +77,13 @@ def write_compacted_objects(cluster: Cluster) -> None:
     wait_until_settled(cluster)
 
 
+def count_meta_groups(fixture_name: str) -> int:
+    return 2 if fixture_name == GROUPS_FIXTURE_NAME else 1
+
+
 def write_fixture(name: str) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory), **TOPOLOGY)
+        cluster = Cluster(Path(directory), meta_group_count=count_meta_groups(name), **TOPOLOGY)
         try:
             cluster.start()
             s3 = cluster.create_s3_client()
@@ -88,6 +93,8 @@ def write_fixture(name: str) -> None:
                 s3.put_object(Bucket="fixture", Key=key, Body=body, Metadata=METADATA)
             cluster.run("metadata", "backup", "--output", cluster.directory / "backup")
             cluster.run("archive", "run", "--older-than=0s", "--bucket=fixture", "--prefix=cold/")
+            if name == GROUPS_FIXTURE_NAME:  # No group has ten blocks with that prefix.
+                cluster.run("archive", "run", "--older-than=0s")
             s3.delete_object(Bucket="fixture", Key=DELETED_KEY)
             upload = {"Bucket": "fixture", "Key": "unfinished"}
             upload_id = s3.create_multipart_upload(**upload)["UploadId"]
@@ -107,7 +114,8 @@ def write_fixture(name: str) -> None:
 
 def extract_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
     settings = f"{TOPOLOGY['settings']}\n{maintenance_settings}"
-    cluster: Cluster = create_cluster(start=False, **TOPOLOGY | {"settings": settings})
+    topology = TOPOLOGY | {"settings": settings, "meta_group_count": count_meta_groups(name)}
+    cluster: Cluster = create_cluster(start=False, **topology)
     with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
         archive.extractall(cluster.directory)
     return cluster
@@ -124,6 +132,7 @@ def cluster(create_cluster, request: pytest.FixtureRequest) -> Cluster:
     return start_fixture(create_cluster, request.param)
 
 
+@pytest.mark.parametrize("cluster", [*FIXTURE_NAMES, GROUPS_FIXTURE_NAME], indirect=True)
 def test_released_cluster_opens_whole(cluster: Cluster, s3) -> None:
     listed_keys = [entry["Key"] for entry in s3.list_objects_v2(Bucket="fixture")["Contents"]]
     assert listed_keys == sorted(EXPECTED)
