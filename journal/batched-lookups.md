@@ -83,7 +83,11 @@ the host's processors; the others 1 to 37 s.
 I expected the speculative read to do most of it. It gains 7 to 9% alone, because a node answers from memory in a fraction of the lookup's time, and only for keys that are
 read again within a minute. The spacing gains 20 to 45%. On a busy machine, batches without any spacing cost `meta` over twice the CPU time.
 
-The product uses a fifth of the average round trip, which is about 200 µs there. A fixed spacing would keep the batches small just when `meta` is saturated.
+A fixed spacing would keep the batches small just when `meta` is saturated. A fifth of the round trip was tried next, and on eight overloaded cores cost `meta` 237 and 266 µs
+a GET at 4,600 and 3,900 GETs/s. The product uses the round trip squared, divided by 5 ms: 200 µs at 1 ms, and the full wait from 2.2 ms on. It cost 170 µs at 4,900 GETs/s.
+
+The first speculative read reported every absent copy as bad, so a test with overwrites logged 1,780 false warnings in 34,000 requests. An absent copy now ends such a read silently,
+and the ordinary read that follows reports it if the lookup still lists it.
 
 One stall of all 32 connections decides the p99.9 of 20,000 PUTs. The write pool and the key cache became one for the process, and the pool now
 [opens several writes at once](write-path.md#two-transactions-per-put). After both, p99.9 was 23, 19 and 21 ms against 50, 40 and 32 ms for ad20390. They were not measured apart, and

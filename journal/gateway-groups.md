@@ -28,7 +28,8 @@ limited. A copy counts for its destination's group only.
 
 **The root's outage costs its own keys, listings and changes of buckets.** Three things needed the root for every key, and no longer do:
 
-- Access keys expire after 3 s. They now come from the first group that answers; a revocation waits until every group has it.
+- Access keys expire after 3 s. They now come from the first group with slots that answers; a revocation waits until all of those have it. The first version also
+  asked empty groups, one of which revived a revoked key in a test.
 - A large PUT asked the root for its bucket. It now looks its own key up.
 - `/health` failed after 10 s without the root, and a load balancer would have dropped every gateway. Any group's answer now counts.
 
