@@ -14,7 +14,12 @@ from support.storage import get_space, list_blocks, list_piece_files, run_fsck, 
 
 BUCKET = "media"
 ARCHIVERS = ("archiver0", "archiver1")
-FAST_REPAIR = '[maintenance]\nrepair_delay = "1s"\nscrub_interval = "1000h"\n'
+# An upload that meets a stopped node can leave a hole, whose compaction would replace files.
+FAST_REPAIR = """[maintenance]
+repair_delay = "1s"
+scrub_interval = "1000h"
+compaction_interval = "1000h"
+"""
 
 
 def list_rack_nodes(*racks: str) -> list[str]:
