@@ -16,8 +16,8 @@ namespace {
 
 constexpr size_t kMaxProgressNameBytes = 64;
 constexpr size_t kMaxProgressBytes = 3 * kMiB;
-// Bounds the random reads of one page. The caller checks the objects that need more.
-constexpr size_t kMaxBlockLookupsPerPage = 10'000;
+// A page starts no further object after this many random reads.
+constexpr size_t kMaxBlockLookupsPerPage = 4'000;
 
 // Decides from the records alone that an object can be read.
 class ObjectFilter {
@@ -33,6 +33,8 @@ class ObjectFilter {
     });
   }
 
+  bool IsOverBudget() const { return ranges_.size() >= kMaxBlockLookupsPerPage; }
+
  private:
   bool IsCopyReadable(const proto::BlockCopy& copy) const {
     const size_t index = copy.node_id() / 8;
@@ -44,7 +46,7 @@ class ObjectFilter {
   // By the offsets of extents.
   const ByteRanges& GetReadableRanges(const std::string& block_id) {
     const auto [entry, is_new] = ranges_.try_emplace(block_id);
-    if (!is_new || ranges_.size() > kMaxBlockLookupsPerPage) return entry->second;
+    if (!is_new) return entry->second;
     const auto block = state_.FindCurrentBlock(block_id);
     if (block && std::ranges::any_of(block->copies(),
                                      [&](const auto& copy) { return IsCopyReadable(copy); })) {
@@ -65,7 +67,13 @@ absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
                                                        const proto::DumpObjectsRequest& request) {
   ObjectFilter filter(state, request);
   proto::DumpObjectsResponse response;
+  const std::string prefix = MakeObjectKey(request.bucket(), "");
   const auto add_object = [&](std::string_view key, std::string_view value) {
+    if (filter.IsOverBudget()) {
+      if (response.next_page_token().empty())
+        *response.mutable_next_page_token() = key.substr(prefix.size());
+      return;
+    }
     proto::ObjectRecord object = DecodeObject(key, value);
     if (filter.IsReadable(object)) {
       response.set_omitted_count(response.omitted_count() + 1);
@@ -73,9 +81,9 @@ absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
       *response.add_objects() = std::move(object);
     }
   };
-  response.set_next_page_token(state.ScanPage(MakeObjectKey(request.bucket(), ""),
-                                              request.page_token(), request.limit(), add_object,
-                                              request.end_token()));
+  std::string next_page_token = state.ScanPage(prefix, request.page_token(), request.limit(),
+                                               add_object, request.end_token());
+  if (response.next_page_token().empty()) response.set_next_page_token(std::move(next_page_token));
   return response;
 }
 

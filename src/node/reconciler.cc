@@ -15,6 +15,7 @@ namespace {
 // Disks that open within this time share one reconcile.
 constexpr Duration kDiskOpenTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 30s;
 
 }  // namespace
 
@@ -71,9 +72,9 @@ bool Reconciler::NeedsLengths() const {
   });
 }
 
-void Reconciler::HandleFailure(const absl::Status& status) {
+void Reconciler::HandleFailure(const absl::Status& status, Duration retry_delay) {
   spdlog::warn("reconcile: {}", ToStd(status.message()));
-  Schedule(kRetryDelay);
+  Schedule(retry_delay);
 }
 
 Task<void> Reconciler::RunForever() {
@@ -87,7 +88,7 @@ Task<void> Reconciler::RunForever() {
     absl::StatusOr<FileInventory> listed =
         co_await ListFileInventory(context_, disks_.record(), NeedsLengths());
     if (!listed.ok()) {
-      HandleFailure(listed.status());
+      HandleFailure(listed.status(), kRetryDelay);
       continue;
     }
     const auto inventory = std::make_shared<const FileInventory>(*std::move(listed));
@@ -95,17 +96,21 @@ Task<void> Reconciler::RunForever() {
     listed_.NotifyAll();
     // The other groups cannot answer a node without the root, so they lose nothing by this wait.
     const absl::Status status = co_await RunPass(groups_.front(), inventory);
-    if (!status.ok()) HandleFailure(status);
+    if (!status.ok()) HandleFailure(status, kRetryDelay);
     Schedule(context_.options.reconcile_interval);
   }
 }
 
 Task<void> Reconciler::ReconcileGroupForever(Group& group) {
+  // Each retry lists all files, so a group that keeps refusing the node must not cause many.
+  Duration retry_delay = kRetryDelay;
   while (true) {
     while (!group.next_inventory) co_await listed_.Wait();
     const absl::Status status = co_await RunPass(group, std::exchange(group.next_inventory, {}));
+    if (status.ok()) retry_delay = kRetryDelay;
     if (status.ok() || group.next_inventory) continue;
-    HandleFailure(AddContext(status, absl::StrCat("group_id=", group.id)));
+    HandleFailure(AddContext(status, absl::StrCat("group_id=", group.id)), retry_delay);
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
   }
 }
 

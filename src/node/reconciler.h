@@ -49,7 +49,7 @@ class Reconciler {
   bool NeedsLengths() const;
   Task<void> ReconcileGroupForever(Group& group);
   Task<absl::Status> RunPass(Group& group, std::shared_ptr<const FileInventory> inventory);
-  void HandleFailure(const absl::Status& status);
+  void HandleFailure(const absl::Status& status, Duration retry_delay);
 
   NodeContext& context_;
   DiskManager& disks_;
