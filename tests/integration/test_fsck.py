@@ -1,12 +1,16 @@
 """`fsck` resumes, and ends a freeze after reading only what a restore can have affected."""
 
+import itertools
+import os
 import subprocess
 from pathlib import Path
 
 from support import archival
 from support.backups import create_backup, wait_for_fsck_report
-from support.cluster import STRIPELINE, Cluster
+from support.cluster import STRIPELINE, Cluster, wait_until
 from support.compaction import delete_sample, wait_for_compaction
+from support.meta_groups import generate_keys, get_id_group, restore_group
+from support.monitoring import list_names
 from support.objects import verify_objects
 from support.restore import restore_metadata
 from support.storage import flip_byte, list_blocks, list_stripes, run_fsck, wait_until_settled
@@ -121,3 +125,31 @@ def test_the_freeze_stays_while_lost_blocks_may_be_on_drained_nodes(create_clust
     cluster.start()
     assert not run_fsck(cluster, "--changes", "--force-unfreeze")["deletes_frozen"]
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
+
+
+def test_only_the_restored_group_is_read(create_cluster) -> None:
+    cluster = create_cluster(meta_group_count=2, pack_objects=False, settings=SETTINGS)
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    objects = {}
+    for group in (0, 1):
+        for key in itertools.islice(generate_keys(BUCKET, "key", group, 2), 10):
+            objects[key] = os.urandom(BLOCK_SIZE)
+            s3.put_object(Bucket=BUCKET, Key=key, Body=objects[key])
+    backup = create_backup(cluster)
+    archival.run_job(cluster)
+    wait_until_settled(cluster)
+    (stripe,) = [stripe for stripe in list_stripes(cluster) if get_id_group(stripe["id"]) == 1]
+    cluster.stop(*list_names(cluster, "archiver"))
+    restore_group(cluster, 1, backup)
+    wait_until(lambda: cluster.run_json("status")["deletes_frozen"], "the freeze")
+    Path(stripe["pieces"][0]["file"]).unlink()
+    report = wait_for_fsck_report(cluster, "--changes")
+    assert report["rebuilt_block_count"] == 1 and report["deletes_frozen"], report
+    assert report["problem_counts"]["orphan_file"] == 4
+    assert report["verified_bytes"] <= 10 * BLOCK_SIZE
+
+    cluster.start()
+    assert not run_fsck(cluster, "--changes", "--force-unfreeze")["deletes_frozen"]
+    cluster.stop("r0n0", "r1n0")
+    verify_objects(s3, BUCKET, objects)

@@ -1,14 +1,16 @@
 """A node compares digests with the metadata, and lists only the copies whose prefixes differ."""
 
 import os
+import re
 import shutil
 
 from support import archival
-from support.cluster import Cluster
+from support.cluster import Cluster, list_group_voters, wait_until
 from support.disks import restart_and_reconcile
+from support.meta_groups import generate_keys, get_id_group
 from support.monitoring import list_names
 from support.objects import verify_objects
-from support.storage import list_blocks, list_piece_files, wait_until_settled
+from support.storage import list_blocks, list_piece_files, run_fsck, wait_until_settled
 
 NODE = "r0n0"
 SETTINGS = '[maintenance]\nscrub_interval = "1000h"'
@@ -51,3 +53,33 @@ def test_a_missing_a_short_and_an_unknown_file_are_found(create_cluster) -> None
     wait_until_settled(cluster)
     cluster.stop("r1n0", "r2n0")
     verify_objects(cluster.create_s3_client(), archival.BUCKET, objects)
+
+
+def test_a_group_that_is_down_delays_only_its_own_reconcile(create_cluster) -> None:
+    cluster = create_cluster(
+        rack_count=3, nodes_per_rack=1, meta_group_count=3, pack_objects=False, settings=SETTINGS
+    )
+    objects = archival.upload_blocks(cluster, [10_000] * 30)
+    files = {get_id_group(path.name): path for path in list_piece_files(cluster, NODE)}
+    assert len(files) == 3
+    cluster.stop(NODE, *list_names(cluster, "archiver"), *list_group_voters(1))
+    for path in files.values():
+        path.unlink()
+    log_length = len(cluster.read_log(NODE))
+
+    def list_reports() -> set[tuple[str, ...]]:
+        pattern = r"missing_count=(\d+) unknown_count=(\d+) .* group_id=(\d+)"
+        return set(re.findall(pattern, cluster.read_log(NODE)[log_length:]))
+
+    cluster.start(NODE)
+    wait_until(lambda: list_reports() >= {("1", "0", "0"), ("1", "0", "2")}, "two reconciles")
+    s3 = cluster.create_s3_client()
+    key = next(generate_keys(archival.BUCKET, "later", 2, 3))
+    # It needs all three nodes.
+    s3.put_object(Bucket=archival.BUCKET, Key=key, Body=b"body")
+
+    cluster.start()
+    wait_until(lambda: ("1", "0", "1") in list_reports(), "the last reconcile")
+    wait_until(lambda: run_fsck(cluster)["ok"], "repair")
+    cluster.stop("r1n0", "r2n0")
+    verify_objects(s3, archival.BUCKET, objects | {key: b"body"})
