@@ -37,12 +37,15 @@ RUNS = {
     "flow_benchmark backlog --directory . --block-mib 1 --chains 4": "4 chains in",
     "forecast_benchmark scenario.toml": "full blocks=[1-9]",
     "frozen_node.py --objects=100": '"operation": "put"',
+    "group_listings.py --groups 2 --objects 1100 --rounds 1": '"groups": 2, "page_ms"',
+    "group_outage.py --seconds 1": r'"group": 2, "method": "PUT", "count": [1-9]',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
     "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',
     "metadata_rejoin.py --trials 1 --directory c": "read_gap_s",
     "metadata_scale.py --records 1000 --objects 5000 --seconds 0.1 --directory c": (
         "writer_failover_s"
     ),
+    "metadata_traffic.sh c 5000 '--get-clients 8 --gateways 2 --seconds 1'": r'"per_s":[1-9]',
     "overload.py --clients 12 --rate 60 --object-size 999 --cold-mib 10 --seconds 3 1 1": (
         "recovery_s"
     ),
