@@ -30,7 +30,7 @@ The simulation's operator uses it in 70% of its runs during a freeze. 172 fresh 
 
 ## Measured
 
-`benchmarks/archiver_scale.sh DIR 2400 BLOCKS fsck SCOPE`: five real metas in one group, 32 cores, the tables in the page cache, one run each. The **stub nodes** answer at once, so these are the limits of the command and the
+`benchmarks/archiver_scale.sh DIR 2400 BLOCKS fsck SCOPE`: five real metas in one group, 32 cores, the tables in the page cache, one run each; those with 6 million copies shared the machine with two loads. The **stub nodes** answer at once, so these are the limits of the command and the
 metadata. With `--orphan-fraction 0.03`, 3% of the copies have an orphan of their block, every prefix differs, and the stubs read their listings from the metas too.
 
 | Seconds | Full, 6 million copies | `--changes`, 6 million | `--changes`, 60 million |
@@ -56,10 +56,10 @@ In the full run, the command's one thread is the limit, at 104,000 copies a seco
 A backup that is a day old has about three times the orphans, and the command keeps them all in memory: 15 GB for 18 million, by the same projection. `--force-unfreeze` also waits until repair has replicated every block
 that was archived since the backup. After a night's job that is 2.4 PB, so the runbook's advice to back up after each job matters more than any of this. Adopting a forgotten stripe whole would remove that wait.
 
-What failed: the first version reported orphans once for each run of prefixes, which made 10,000 transactions for 30,000 orphans and took 12.7 s of 16.7; one report for each node and group takes 2.2 s. And the replicas
+What failed: the first version reported orphans once for each run of prefixes, which made about 10,000 transactions for 30,000 orphans and took 12.7 s of 16.7; one report for each node and group takes 2.2 s. And the replicas
 handed objects back to the command after 10,000 block reads in a page, so large objects took the slow path. The page now ends there.
 
 ## Scrub
 
 One request takes the next copies of each disk, and the node reads its disks concurrently. So a node with twelve disks is read twelve times as fast, with as many requests on the archiver's loop as before. A request for each disk
-would have been 3,600 a second. The positions are stored each minute. No test covers their use after a failover, and neither the scrub nor `fsck` was timed on hard disks.
+would have been 3,600 a second. The positions are stored each minute. After two failovers, a node's opened files showed the pass continuing 9 and 4 copies back; no test asserts that. Neither the scrub nor `fsck` was timed on hard disks.

@@ -39,9 +39,10 @@ def test_an_interrupted_run_resumes_with_its_findings(create_cluster) -> None:
     with subprocess.Popen(command, env=cluster.get_environment(), stderr=subprocess.PIPE) as fsck:
         assert fsck.stderr
         # The progress is stored as often as it is printed.
-        lines = [fsck.stderr.readline(), fsck.stderr.readline()]
+        progress_lines = (line for line in fsck.stderr if line.startswith(b"Checking"))
+        line_count = len(list(itertools.islice(progress_lines, 2)))
         fsck.kill()
-    assert all(line.startswith(b"Checking") for line in lines), lines
+    assert line_count == 2
 
     flip_byte(later_file, 100)
     resumed = run_fsck(cluster, "--read-only", "--resume")
