@@ -10,7 +10,7 @@ carry the same load for each machine: 47 GB in 16 MiB blocks, beside 915 reads a
 
 ## Runs
 
-One run each. The first four share one set of machines, and the last two another.
+One run each. The first four share one set of machines, the next two a second, and the last two a third.
 
 | Version | Stolen | Time, s | Nodes, s/GB | Idle | Waiting for disks, with verification | Most in flight | Lost hedges | Read p99 before / during, ms |
 |---|---|---|---|---|---|---|---|---|
@@ -18,8 +18,10 @@ One run each. The first four share one set of machines, and the last two another
 | Fewer polls and copies | 11% | 28.3 | 9.3 | 43% | 58% | 227 | 94 | 22 / 94 |
 | The same, tmpfs in large folios | 18% | 24.3 | 7.7 | 40% | 61% | 225 | 76 | 22 / 137 |
 | And at most 24 stripes | 10% | 30.6 | 5.4 | 60% | 63% | 24 | 2 | 21 / 58 |
-| 8070d963: all below but the latency's discount | 5% | **10.2** | 6.3 | 19% | 17% | 205 | 10 | 19 / 151 |
+| 8070d963: all below but the two rules for latency | 5% | **10.2** | 6.3 | 19% | 17% | 205 | 10 | 19 / 151 |
 | The same, large folios | 12% | 11.6 | 6.0 | 24% | 13% | 217 | 2 | 23 / 265 |
+| 53670a8d: with the latency's discount | 7% | 11.5 | 7.4 | 15% | 18% | 259 | 2 | 27 / 247 |
+| The same, `task_priority = "idle"`; the upload was cut short | 14% | 16.1 | 7.9 | 24% | 22% | 264 | 1 | 50 / 214 |
 
 **The first guess was wrong.** A third less CPU time gained nothing, and neither did a tenth of the stripes. Machines that were 60% idle still waited for disks that were memory.
 
@@ -36,7 +38,7 @@ Faults also fed themselves. A fault in a file's first read made the device look 
 | Subtract the steal of `/proc/stat` | It counts in ticks of 10 ms, for a core that the thread may have left. |
 | **Ignore a read in which the thread never slept** | Chosen: one `getrusage` on each side. A device that delays a read makes its thread sleep. |
 
-Stolen time during a read that did sleep still counts as a stall. The backoff was not switched off by itself; the last two rows also have the admission below.
+Stolen time during a read that did sleep still counts as a stall. The backoff was not switched off by itself; the rows from 8070d963 on also have the admission below.
 
 ## Polls
 
@@ -75,14 +77,15 @@ Large folios halve tmpfs's bookkeeping but not its copies. They gained 5 to 17%,
 
 Grants still fill the budgets, so no estimate can lower the throughput or touch the cap. Links that carry three transfers are unaffected, and seven modelled scenarios gave identical times.
 
-In the last two rows that still left 205 stripes in flight: late confirmations raised the target duration from 1.3 to 2.5 s, to save grants that were idle anyway. That latency is now divided by
-the square of the lateness.
+That still left 205 stripes in flight: late confirmations raised the target duration from 1.3 to 2.5 s, to save grants that were idle anyway. Dividing that latency by the square of the lateness
+**gained nothing** in so short a job, since the stripes had tripled before the first one ended. So the duration now also rises by at most 20% a second. With both, [2,400 nodes](time-table.md) had at most 770 in flight,
+not 1,440. A first wave still admits its successors when it is due, because the leader hears nothing of a flow before its end.
 
 A hedge is judged against the median lateness too. While that is high, or most attempts are overdue, none starts until three quarters of the attempts have ended.
 
 ## What the machines allow
 
-Plain TCP between the six machines, each sending to the five others, beside an echo of 100 bytes:
+Plain TCP between the first six machines, each sending to the five others, beside an echo of 100 bytes:
 
 | Offered to each machine | Received, MB/s | Cores | Echo p99, ms |
 |---|---|---|---|
@@ -90,7 +93,19 @@ Plain TCP between the six machines, each sending to the five others, beside an e
 | 280 MB/s, which 55.6 GB/s needs | 280 | 1.3 to 2.0 | 17 to 38 |
 | Unpaced | 271 to 522 | 1.8 to 2.2 | 46 to 116 |
 
-So the tunnel carries the target, for a fifth of the cores, and by itself raises the p99 of a round trip three to six times. A read needs two.
+Here the tunnel carries the target, for a fifth of the cores, and by itself raises the p99 of a round trip two to six times. A read needs two. Between the 60 machines of the full-size run it did not carry it.
+
+## CPU time against 0.2.1
+
+One pair of runs with the method of [buffers.md](buffers.md), on eight cores of a busy machine and under a profiler. Seconds of all roles per GB; the target is 0.55.
+
+| | 0.2.1 | 8070d963 | Ratio |
+|---|---|---|---|
+| Archival | 10.3 | 4.9 | 0.47 |
+| Rebuilding two lost nodes in turn, about 0.3 GB each | 39.4, 35.4 | 28.7, 31.6 | **0.73, 0.89** |
+| The nodes' part of that | 35.8, 31.1 | 21.2, 23.3 | 0.59, 0.75 |
+
+So small a rebuild carries 3 s of the idle cluster, of which the metas' part has doubled to 6 to 7 s/GB. Its chains send ten bytes for each, mostly in writes of 64 to 128 KB.
 
 ## A queue at a slow disk
 

@@ -232,3 +232,43 @@ of the caps while 24% is used, and stripes in flight grow from 480 to 1,440. The
 for disks, which here are memory and so mean processors, and 11% for processors. Hedges then add work to machines that are all slow, and waste up to 19.7 GiB beside 91.2 GiB committed.
 
 Next: admit by the rate that flows achieve, hedge only when other machines are idle, and profile the 14.8 s/GB. 55.6 GB/s on 480 cores allows 8.6 s/GB for everything.
+
+## The real link rates, after the fixes for busy machines
+
+**Question:** with [those fixes](busy-machines.md), how near is the job to 55.6 GB/s, and what do these machines allow? One run of 783aaca0, on other machines than the two above, and with
+**18% of the processor time stolen**, against 4%; on the worst rack 56%. There was no time for 64 MiB blocks, or for ad20390 on the same machines.
+
+| 403 GB in 16 MiB blocks | 783aaca0 |
+|---|---|
+| Time | **19.5 s** |
+| Limits | Uplinks: 4.4 s. The tunnel, at these crossings: 9 s. Processors, at this cost: 12 s. See below. |
+| Rate from 10% to 90% of the bytes; the window needs 55.6 GB/s | **32.1 GB/s** |
+| Crossings per stripe; aborted attempts | 2.62; 0, and two lost hedges |
+| Racks, 50% / 90% / last: first bytes moved, s | 2.6 / 2.8 / 2.9 |
+| 99% of their bytes moved | 16.7 / 18.3 / 19.3 |
+| Last spare replica deleted | 19.3 / 19.4 / 19.5 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 50% / 18% / 0% / 32% |
+| Their uplinks' use of the cap, least / median / most | 12% / 34% / 40% |
+| An attempt's time: at its grants / network / grant / processors / disks and verification | 47% / 25% / 8% / 8% / 6% |
+| Last racks | Two slower machines, and four that waited for them. The last stripe waited for a processor in a rack with half of its time stolen. |
+| Stripes in flight | 570 to 770; before, up to 1,440 |
+| CPU: nodes; metadata and archiver | 7.5 s/GB; 0.27 |
+| Reads, p50 / p99 in ms: before; during | 15 / 56; 25 / **512**. Through the median gateway p99 goes from 39 to 126. |
+| Largest use of a cap in 1 s; violations; failed requests | 0.93; none; none |
+
+**What the machines allow.** Afterwards each rack's machine sent plain TCP to five others, for 2 s, beside an echo of 100 bytes:
+
+| Offered to each machine | Received, least / median / most, MB/s | Cores, median | Echo p99 on the median machine, ms |
+|---|---|---|---|
+| Nothing | | | 13 |
+| 280 MB/s | 115 / 219 / 284 | 2.1 | 102 |
+| Unpaced | 102 / 246 / 390 | 2.2 | 127 |
+
+- **The tunnel.** 48 fast racks at 246 MB/s carry this job's 2.62 crossings at 45 GB/s, with no other work on the machines. The job put 130 MB/s on the median one, and 160 on the plateau.
+- **The processors.** The fast racks had 315 cores after steal, of which the tunnel, the gateways and the clients took about 65. At 7.5 s/GB the rest gives 33 GB/s, and the calmest machines were
+  a third idle while the stolen ones were full.
+- **The reads.** Plain TCP at the target's rate raises the p99 of one round trip eightfold, so 1.5 times cannot be shown on these machines. That does not clear the product: it fills the processors that
+  it gets, and nothing slows a job for the sake of read latency until the median node's loop waits 20 ms.
+
+So the sustained rate is 0.7 of the tunnel's, and the whole job takes 2.2 times its limit. 55.6 GB/s would need two crossings and a saturated tunnel, and 4.5 s/GB. What is left to the product: a third of the stripes have one chain and three crossings, a start of 2.6 s, and
+a rack's share of the work, which follows its steal only in part.
