@@ -921,3 +921,24 @@ archiver reads as an interruption, so it neither avoids the node nor counts the 
 by a regular file on five nodes, a job of ten stripes was still retrying its last one after 75 s and 105 aborted
 attempts.
 Such errors now count as a fault of the node, and that case is a test. The audit was not repeated after this fix.
+
+## What checks each promise
+
+"Lab" names a check of `stripeline-lab`. Files named `test_*.py` are in `tests/integration`.
+
+1. Checked by lab `early-delete` after every unlink; `test_archive_crash_*.py`, which crash each role at each step; `test_archive_failover.py`; `StripeCommitTest`; and `models/commit.pml`.
+2. Checked by lab `wrong-bytes`, `unreadable`, `linearizability`, `stored-bytes` and `parity`, which uses an independent encoder; `ReedSolomonTest`, for all 1,001 sets of ten;
+   `PlanExecutionTest`, for wrong folds; `test_archive_bad_disks.py` and `test_s3_faults.py`; and, for races with deletes, `test_compaction*.py`, `PinTest` and `CompactionTest`.
+3. Checked by lab `two-loss-survival` after every unlink, `missing-replica` and `missing-piece`; `test_repair.py`; `test_metadata_{guard,log,power_loss}.py` and `models/guard.pml`;
+   and `test_put_during_restart.py`. In the simulation, every published copy is synced and exact, no copy in use is deleted, and no restore or rollback deletes the last file of an acknowledged write.
+4. Checked by lab `cap`, on packets as they leave each shaper, in windows that start every 100 ms; `tests/lab/test_lab_run.py`; `FlowPacerRateTest`, `LinkLedgerTest` and `ControlPacerTest`; and for leases
+   `LeaseIssuerTest`, `GrantHolderTest` and `TaskServiceTest`. In the simulation, two leaders' flows never overlap, and a silent node's capacity is not reused before its lease and retransmissions end.
+5. Checked by lab `placement`; `PlanValidatorTest` and `StripeCommitTest`, when planned and committed; and `test_archive_topologies.py`.
+
+`test_audit.py` shares no code with the lab. Six clients on two gateways record every kind of request while archival, compaction, repair and drain run and every role is killed, paused,
+wiped, rolled back or corrupted. It checks promises 1, 2, 3 and 5, and that deleting everything empties the disks. `AUDIT_SEED` and `AUDIT_ROUND_COUNT` select other schedules.
+
+The lab's checker (`tests/lab`), the simulation, the Spin models and `fsck` (`FsckRecordsTest`) must each catch planted bugs, and the lab's packet counts must equal the kernel's to the byte.
+
+The lab observes unlinks, not `fsync` or the instant of a commit; the simulation and the power-loss tests cover those. A file that an injected fault destroyed counts as one of the two permitted
+losses, and is reported in `unrepaired_files` if it is still in use at the end.

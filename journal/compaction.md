@@ -103,3 +103,10 @@ listing of the stripes and that of the files. The nodes had logged all four name
 A sealed block only loses live bytes, so any shortened file holds every object that was not deleted. It replaces a block
 only if that is unreadable. The first version left such a block with one copy for good, because repair listed only blocks
 with a damaged copy. [Later stripes](restore-of-later-stripes.md) cover the time until it has replicas.
+
+## Uncommitted appends
+
+An append that was never committed stays at the end of its block's files. For `max_deleted_age`, a block therefore counts as
+having a hole once an append to it has failed, or once it is ten minutes old and its gateway has not closed it. If a voter
+restarted while the block was open, it counts so in any case, but only after `quarantine`. A file with such an append
+that a rollback [may have lost](../docs/recovery.md#the-deletion-rule) stays for `quarantine` if it is removed before then.

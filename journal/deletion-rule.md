@@ -67,3 +67,25 @@ The rule reads one store: that group's branch, freeze, recovery number and quara
 - The cluster keeps one freeze and one epoch.
 - A release from another group is repeated if the sender is restored, which is why `ReleaseRange` is idempotent (447b906), and lost if the receiver is, which only leaks.
 - "All blocks are intact" holds for one group, which is enough while stripes do not span groups.
+
+## The cases
+
+`src/metadata/deletion_rule.h` defines the certain cases:
+
+1. A client's delete, the writer's own abort or a committed replacement gave up the file, and it can hold no other bytes.
+2. It could hold bytes that a lost entry published, but it is no longer than the metadata knows, or its node rules out a rollback.
+3. The file has spent a whole quarantine unadopted, and no unreadable block could use it.
+4. It is the output of an archival or repair attempt, and the nodes have confirmed every copy of every block. This case is off for a quarantine after a part's files got case 2.
+
+A node rules out a rollback, only for the root's files, if it has had no *gap*, a restart or 5 s without an answered heartbeat, since the time below. That assumes that voters
+need longer to return to snapshots of their memory.
+
+| Case 2 applies to the files of | Since |
+|---|---|
+| An expired write, or an earlier leader's attempt | Its last renewal |
+| A packed block whose length its gateway has not confirmed, for a quarantine after its seal | Its last append |
+| An expired upload's part and that part's stripe, for a quarantine | The part was stored |
+| One of the first two, if a voter has restarted meanwhile | Ever: they are kept |
+| A part from before a recovery, until a quarantine after the freeze; a block that `fsck` replaced by one with other bytes | Ever |
+
+A recovery also changes the archivers' epoch, and a node deletes only for that of its latest heartbeat.

@@ -110,3 +110,17 @@ about 0.3 s for a parity of 64 MiB. A sync after each request would bound that, 
 until the platter can have taken the write, plus the time of the reads in between. That costs nothing on a drive without a cache. It assumes that an idle drive empties its cache, and has a unit test but no measurement on a real drive.
 
 The threads no longer set I/O priorities. The default schedulers see only the class, and all six were best-effort. The idle class would make a request wait up to 10 s under load, which breaks the floors and looks like a stall.
+
+## The sizes in use
+
+| Access time | Background request | Run: consecutive requests to one file |
+|---|---|---|
+| 2 ms or more | What transfers in one access time: 1.6 MB at 8 ms and 200 MB/s | Eight requests, up to 16 MiB |
+| 50 µs to 2 ms | 4 MiB | One request |
+| Less, or no thread sleeps | 512 KiB | One request |
+
+Runs shrink when `[node] disk_buffer_memory` runs low. Background reads use `O_DIRECT` where it exists, and verify a kept replica while
+folding it. A customer's range takes one access (three in format 1), through the page cache and without read-ahead.
+
+A virtual disk stalls at its provider's limit. If background reads sleep too long and customers have read in the last 5 s, the queue spaces out
+background requests, at most to 16 ms plus 100 MB/s each. The spacing decays within about a minute.

@@ -57,3 +57,17 @@ kinds, and any mark that might prove a loss, and the node then calls it directly
   made the next heartbeat of every node parse its record again. It now only compares the bytes; that gain is not measured.
 - The publisher rereads all records, off the loop, when any has changed.
 - Every client still keeps the connection on which it first found the writer.
+
+## The thresholds
+
+Heartbeats beyond 100 nodes, and the gateways' polls beyond 500, go through the other replicas, which pass them to the writer every 25 ms
+(`stripeline_meta_relayed_requests_total`). A client calls the writer itself if its relay fails or takes 200 ms. The writer refuses a
+relayed heartbeat that is older than that, or than the node's last one.
+
+The writer publishes the view as a **node table**: the latest serialized value of each record, liveness and load, in order of
+version. A client gets only the entries after its version. A new writer starts a new table, and does not resend unchanged records.
+
+| Table | Readers | A value is published again | Served by |
+|---|---|---|---|
+| Exact | Archivers, commands | On any change | The writer, off its event loop |
+| Summary | Gateways | On a change of state; of free space by 1/16, or by any amount under 128 MiB; of a disk's speed by 1.5 times | The writer up to 4 KiB; beyond that any other replica, as a cache |

@@ -157,3 +157,15 @@ generation, reads and the forced recovery; the append histories on real processe
 
 SIGKILL keeps the page cache. The test puts all five data directories on a loop-mounted ext4 and stops it with
 `EXT4_IOC_SHUTDOWN` without flushing the journal, under load.
+
+## The steps of a new generation
+
+Once a restarted voter has caught up, it asks the writer, or failing that another member,
+for a generation with it and no fewer voters. It proposes one itself only if no writer can commit.
+
+1. The writer finishes its entries. Each reachable voter stops its etcd, durably promises the new number and reports its log.
+2. The proposer checks for a quorum and picks the latest log, preferring a verified voter's.
+3. Once three have joined the new etcd cluster, that log's holder becomes the writer. After a second, another may copy it and take over.
+
+The timeouts adapt: those of etcd's start double up to eightfold, and the wait for a needed voter's slow disk from 2 to 16 s. A client that cannot reach the
+writer for 0.5 s calls it through other replicas.

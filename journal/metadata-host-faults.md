@@ -35,3 +35,9 @@ Checked against the flag definitions in etcd's source; only 3.4.23 was run.
 | 3.5 | `--experimental-backend-bbolt-freelist-type` | Passed as an environment variable, which only 3.4 reads |
 | 3.6 | Also `--enable-v2` | Dropped: `false` is the default |
 | Development branch after 3.7 | Also `--max-snapshots` and `--experimental-peer-skip-client-san-verification` | The package requires 3.4 to 3.6 |
+
+## Comparing old databases, and corrupt checkpoints
+
+To find gaps that 0.2.0 or 0.1.0 has recovered past, each replica computes a digest of a database of those versions in the background, when a generation starts, and serves meanwhile. One that agrees with three voters reports
+`state_verified`; one that differs from three stops. A replica that gets no usable checkpoint from the writer asks the other voters, and the sender of a corrupt one
+verifies its tables. A damaged replica writes the cause to `database-ID/DAMAGED`, and does not start while that exists.

@@ -76,3 +76,16 @@ constructor the rate was 27,500/s. A unit test and the concurrent append histori
 A starting etcd member asks each peer in turn whether it is already bootstrapped, with a 1 s timeout, and
 peers listen before they serve. To avoid those waits the first member in etcd's order starts alone, and the
 others once it has created its WAL. A new cluster was ready in 0.4 s and a restarted one in 1.1 s.
+
+## The steps of a write and a read
+
+1. The writer runs concurrent transactions against its database and the writes in flight. They form one entry, with the previous entry's SHA-256.
+   Uploads, deletes and bulk requests first fetch their keys on other threads, and bulk requests yield to the rest.
+2. It appends the entry to etcd, comparing the head key's revision. A replaced writer fails here.
+3. Each replica checks the hash chain, stopping at a mismatch, and syncs the entry before up to four threads apply it. The writer appends the next meanwhile.
+4. It answers once three members have synced the entry, even if the transaction wrote nothing.
+
+When the head key stops changing, a member with every acknowledged entry takes over by the same compare. etcd keeps only unacknowledged entries.
+
+To read, any replica asks three members for their synced index, in one round for concurrent reads. It answers from a snapshot of acknowledged entries
+that has reached the highest; a lookup need not wait for entries that change none of its keys. After 50 ms it asks all voters, and uses the three lowest. Reads need neither etcd, the writer nor clocks.

@@ -102,3 +102,29 @@ member has answered nothing at all in that time.
 The archiver's lease uses no clock in `meta`. A standby takes over by naming a revision that it has
 seen unchanged for a whole lease on its own monotonic clock, so a failover to a writer with a
 different wall clock cannot shorten a lease.
+
+## The indexes and their readers
+
+| Table | Key | Lists | Read by |
+|---|---|---|---|
+| `c` | node ID, copy ID | Every file that a node may have, with its state (`CopyRecord`) | Reconcile, repair, drain, scrub, fsck |
+| `j` | node ID, first byte of a copy ID | Sums of hashes of its live and spare entries (`CopyDigest`). Built in the background once the cluster version is 3 | Reconcile and fsck, which list only the entries whose sums differ from the files' |
+| `u` | write sequence | Replicated blocks in write order | Selection of cold blocks |
+| `d` | block ID | Blocks with a damaged copy, or too few copies | Repair |
+| `l` | 2, 3 or 4, block ID | Replicated blocks with 2 or 3 live copies in one rack; under 4, those with over three in all | Repair |
+| `q` | stripe ID | Stripes with spare replicas | Reclaim |
+| `t` | node ID, copy ID | Tombstones (`CopyRecord`) | Reclaim |
+| `x`, `y` | stripe ID; block ID | Stripes, and sealed replicated blocks, with deleted bytes | Compaction |
+| `T` | block ID | Sealed replicated blocks without holes whose files may end with an uncommitted append | Compaction |
+| `v` | copy ID | Copies reserved by an attempt before their nodes are chosen | Reconcile |
+| `Q` | node ID, copy ID | Quarantined files. With node ID 2^32 - 1, tombstones for whichever node reports the file, with their `DeleteCondition` | Reconcile, fsck |
+| `Y` | start time, node ID, copy ID | The same (`CopyRecord`) | Ending quarantines |
+| `X` | node ID, copy ID | Those of them that an attempt wrote | Ending quarantines early |
+| `O` | node ID, copy ID | Shortened files that their nodes propose for unreadable blocks, with their digests | `fsck`; extending quarantines |
+| `i` | block ID | The inputs of open archival attempts; the value is the attempt ID | Deletes, which leave a pinned block's replicas until the attempt ends |
+| `a` | epoch, attempt ID | Open attempts | Aborting those of an earlier leader |
+| `e` | time, operation ID | When an open write is aborted, or a finished operation forgotten | Expiry |
+| `z` | block ID | Up to 256 blocks of a large deleted object | Background release |
+| `Z` | upload ID | Aborted or completed uploads that still have parts to release, and whether they expired | Background release |
+| `E` | time, upload ID, bucket | The records of `C` | Expiry |
+| `D` | bucket | Deleted buckets that still have uploads | Background release |

@@ -68,3 +68,13 @@ deleted their files (finding 41). A list now counts only if it has the ID of the
 cluster, because nodes added since the backup get new IDs. That now excludes a disk that its owner's record has (finding 42).
 
 A disk that the backup has as removed is still refused, since a replaced machine's disks look the same. Its files are not deleted, and `disk add` accepts it.
+
+## Confirming a shortened file
+
+A file that compaction wrote since the backup is kept until `fsck` lets it replace an unreadable block:
+
+| The file is confirmed by | It replaces the block |
+|---|---|
+| An identical file on another node | Always |
+| The parity manifests on two nodes | Unless a checked disk has a file of the block, or of ten pieces of its stripe, even a corrupt one |
+| Nothing | As above, if also every node is checked or has had `drain --no-wait`, and no other such file differs. Otherwise it is an `unconfirmed_file`. |
