@@ -72,3 +72,12 @@ each block's record instead.
 
 Linux gives a command 30 s and five retries, so a drive without a recovery limit can hold one read for 180 s and then work again. The 60 s above failed such a disk and rebuilt all of its copies. The limit is now 200 s.
 A stall still begins after 3 s, because a SATA drive serves nothing else meanwhile. No test waits that long.
+
+## Returning and slow disks
+
+A disk that returns may have lost files, so no commit counts a copy that it synced before, unless the node has found that
+copy since. A PUT then rewrites the block, and archival, repair and compaction start the attempt again. The same happens
+if the disk was drained or replaced meanwhile.
+
+Archival also avoids a disk that is slower than its node's link and three times slower than nine in ten of the cluster's, except for blocks whose other
+replicas are behind links over three times slower. `disk list --json` shows each speed.

@@ -37,3 +37,15 @@ With 130 nodes and eight threads, where reads change threads, a gateway under lo
 
 The first version started connecting in each worker only after that worker's first call. The test with 32 threads and one PUT then
 never saw all nodes connected. The first call now starts all workers.
+
+## Connections and placement, in detail
+
+A stalled download also gets the time to read up to 6 MiB of sent bytes at `min_transfer_rate`: by default 2 to 26 minutes. At
+`max_connections` it gives way after 1 s, unless it has resumed once and keeps that rate; an upload after at most 5 s.
+Downloads that saturate the gateway's link share it.
+
+Only a busy gateway connects to nodes: once to each for reads (up to 128 times in a small cluster), and once to each
+written in the last minute.
+
+With `[cluster] placement_seed` (for experiments), placement depends only on the seed, bucket, key, block index and live nodes,
+and a PUT takes one more transaction.

@@ -68,3 +68,10 @@ exits, so neither a slow progress poll nor an early "done" changes it.
 Such a file is never unlinked. Once compaction had replaced its block, the lab took the unlink of the kept replica for that of the last spare, and reported
 124.2 s for a job that ended at 116.1 s. It also counted the file in `unrepaired_files`, although three replicas of a shortened block held its objects.
 d757269 corrects both. Earlier times of lab-real-night may include that error.
+
+## Further rules of a run
+
+- Packets are counted by kernel timestamp, in intervals of 100 ms.
+- With over 256 hosts, nodes run at niceness 10.
+- Only a rebalancing move of an intact block may last beyond `--settle-timeout`: each has 60 s, and all must end within 30 min.
+- On an emulated disk, a call's class is its thread's name, such as `disk-read`; any other counts as archival. The tests' `create_disk` fixture adds a hanging `fsync`, a read-only disk, and failing creates.

@@ -205,3 +205,24 @@ Checked against `tcp(7)` and `socket(7)` of man-pages 6.03, and excerpts of `tcp
 | The sockets of a killed node may keep sending | Holds: they linger after `exit`, until the user timeout. |
 
 `SO_MAX_PACING_RATE` is not used.
+
+## The sender's rules
+
+| Rule | Effect |
+|---|---|
+| It pays for each write in advance, and afterwards for retransmissions and acknowledgements. | No initial burst. Both directions are bounded. |
+| Its balance plus its unacknowledged bytes stay under one frame plus 20 ms of its rate. | The scheduler reserves this allowance beside the rate. |
+| After a pause it may overdraw by 100 ms of its rate, as far as the last 1 s window allows. | It makes up for reads and waits for a CPU. The grant lasts until the overdraft is repaid. |
+| It keeps one frame plus four bandwidth-delay products in flight, and up to the allowance if that costs throughput. | It stops for a short queue, and keeps its rate up to a round trip of about 15 ms. |
+| Behind a standing queue, a repair flow sends at half its rate. So does an archival flow once uploads take half of a link on its path. | Neither starves. |
+| It starts with Reno, and changes to BBR, where allowed, if losses hold it back. | 0.1% loss costs about a tenth of 1 Gbit/s. |
+
+A **frame** is 2 ms of the lowest cap on the path, or 6 ms inside a rack: 1 to 180 segments.
+
+## Yielding, and the window of customer writes
+
+A flow that can no longer wait for read responses keeps to its smaller window.
+
+On a link of up to 160 Mbit/s, a node clamps each customer connection's receive window to 3 ms of the declared rate, and at least 6 KiB, so
+that a write cannot fill the switch queue. One upload then fills the link only if its round trip is shorter. Segments are at most a quarter of
+that window. Keep `net.core.rmem_max` at 200 KiB or more, as it is by default.

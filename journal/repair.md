@@ -120,3 +120,12 @@ stripe protects the blocks until one transaction has checked three copies of eac
 A stripe that has lost five pieces leaves its surviving blocks with one copy each. Replicating them
 automatically was rejected: during an outage of several racks it would triple everything still readable
 and fill the remaining disks. Such a stripe is compacted once the lost objects have been deleted.
+
+## Timeouts and retries
+
+A step that waits 2 to 10 s for its links is chosen again. Archiving or deleting a block cancels its transfer. A failed one tries other nodes, or decodes.
+It times out after 30 s plus 20 times its planned duration. The holders of a logged `slow flow` are avoided for ten minutes; a retry that needs them, or the same destination, gets four times as
+long, up to 256 times. `cannot repair` names what is impossible, which is retried within 30 s. Unreadable data gets at most half of the repairs and a tenth of a node's time.
+
+Taking back a damaged copy and salvage also apply to a block without an intact replica, and after three failures of one source. A rebuilt parity prefers a rack without one. A stripe from a higher
+`max_pieces_per_rack` gets the new limit if a rack has room, and otherwise keeps its own or the lowest feasible one.
