@@ -1,6 +1,6 @@
 # Layouts that are cheap to repair
 
-All figures are from the model (`stripeline simulate`); no real process has confirmed them. "60 racks" is `model-one-uplink-three-rack` with
+All figures but those under "On real nodes" are from the model (`stripeline simulate`). "60 racks" is `model-one-uplink-three-rack` with
 `link_aware = true` and no hot data. *Slowed* counts a stripe's blocks that are kept on a far slower node than their fastest holder.
 
 ## Problem
@@ -51,6 +51,11 @@ The third costs the same and leaves the scheduler one free parity, which is also
 
 The third row is this code with `keeps_rack_margin` false, and the fourth differs in three constants. Both rebuilds take 1.26 to 1.30 times their bound.
 Every job has 2.00 crossings. As built, 73% of the stripes are 3+3+3+2+2+1, and a stripe has 0.55 pieces in slow racks, in place of 0.44.
+
+## On real nodes
+
+One run on 2,400 real nodes (783aaca0) archived 24,000 blocks, 0.7 for each triple of racks, and then lost a node and its rack. By the archiver's counters, the first
+0.37 GB, about the node's, cost 3.5 crossings a byte, and the other 11.8 GB 3.33. The job had 2.62 crossings a stripe. The model gives that sparse batch 2.30, with the old layout too.
 
 ## The chance of loss, and degraded reads
 
