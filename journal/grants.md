@@ -96,3 +96,17 @@ on a reduced two-rack lab, 20, 50 and 100 ms all delivered 0.83 to 0.84 of the c
 
 At 5% of the cap, customer writes into a slow rack left no room for the acknowledgements of flows
 out of it, and those attempts lived for 100 s. The floor is 20%.
+
+## The charges in use
+
+A node's disks are one more resource, with `disk_share` of their time. `LinkLedger` keeps these charges within the budget:
+
+| Charge | Size |
+|---|---|
+| Granted rates | Payload, TLS and packet headers |
+| Acknowledgements of flows in the other direction | 2.3% of their rate; 4.4% on paths with a cap under 500 KB/s |
+| Pacing slack | 2% of both |
+| Allowances | A frame for each flow, and a handshake for each in the other direction, until a second after they end |
+
+The control reserve (`control_reserve.cc`) follows the stripe rate and the rack's size: about 1% of the cap for blocks of 512 KiB, and
+at most 15%. The leader's own links reserve up to half of their cap. Together with [the pacer](../docs/pacing.md), this keeps every 1 s window under the cap.

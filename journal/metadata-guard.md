@@ -169,3 +169,7 @@ for a generation with it and no fewer voters. It proposes one itself only if no 
 
 The timeouts adapt: those of etcd's start double up to eightfold, and the wait for a needed voter's slow disk from 2 to 16 s. A client that cannot reach the
 writer for 0.5 s calls it through other replicas.
+
+## Restart loops
+
+From a voter's third restart, each within 90 s of a rejoin, it first waits 2 s, doubling up to 32 s.

@@ -104,3 +104,32 @@ With mixed block sizes the uplinks are granted 87% of their cap and carry 78%, a
 messages and the admission limit are not the cause. A short flow keeps its grant until its sender's whole task has ended, so
 nodes should report each flow's end. The worst generated clusters (4.0 and 4.8 times the resource bound; median 1.60 of 20)
 have very slow racks and faults.
+
+## The thresholds in use
+
+Admission takes a transfer that fits the unreserved budget give or take 15%. Its flows within a rack start at once, and the others are held.
+A change of rate idles capacity until it is confirmed, so the scheduler measures that latency. As it grows from 10 to 50 ms, larger changes are
+ignored and transfers last up to 2.5 s. A more urgent repair ignores the reservations of less urgent work and has 16 times its weight. Among equals, those on the link with
+the longest backlog start first.
+
+These decisions reduce a long backlog (`BatchEngine`, `CandidatePool`, `LinkPricer`, `PlanFitter`):
+
+| Decision | Changes | When |
+|---|---|---|
+| Order | A stripe waits under the link that limits it most. The longest backlog is served first, and within it the longest stripes. | Each admission |
+| Route | A feed comes from another holder, or a parity goes to another rack. | A flow does not fit |
+| Plan | A link's price rises exponentially with its backlog, and waiting stripes are planned again. | Continuously |
+| Grouping | All waiting blocks form new stripes, if that saves a tenth of the time. | A link lags by 30%, among the last 5,000 stripes |
+
+A price counts a few blocks beyond the backlog, so the last stripes avoid slow links. The link-blind strategies get only the order, and
+fixed stripes are never grouped again. If the job has a window, uplinks that are busy for 90% of it carry no moves for read speed.
+
+For slow and stalled machines (`SlowdownEstimator`), where no estimate changes a budget:
+
+| Condition | Response |
+|---|---|
+| Most recent chains through a rack or node took over 1.2 times their granted time, relative to the cluster's median | That factor multiplies the uplinks' backlog and the price of sending. The slow side becomes the second core rack, and receives few parities. |
+| A node is silent, but its session lasts | Chains through it yield their rates, except its own. Stripes that need it wait, and are planned without it after 2.5 s. |
+| Near the end, an attempt is expected to outlast a new one by 0.5 s | The stripe gets a *hedge*: a second attempt, on other holders if necessary. The first with verified pieces commits, and the other is aborted. |
+| The median chain takes over 1.25 times its granted time | The machines limit the batch. Target speeds rise by that factor, so fewer transfers fit. Hedges wait until three quarters of the attempts have ended. |
+| Ready work waits over 20 ms for the CPU of the leader or of most nodes | Fewer stripes are admitted, down to 750 for the leader and 8 for nodes. |

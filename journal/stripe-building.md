@@ -197,3 +197,16 @@ What is left:
 - Customers and faults: cluster 29 takes 187 s without them and 358 s with them. The bound lets archival use all that
   customers leave of a link, while the product keeps 20% free.
 - The bound assumes second core racks that sparse batches and copysets rarely offer.
+
+## The steps of locality
+
+A stripe stays within one metadata group. `locality` works with any placement:
+
+1. Each pair of blocks with the same racks gets a *source rack*, so that all uplinks finish together and each rack has a multiple of ten.
+2. Each rack groups its blocks by size and then by a second core rack, so that every block can keep a replica in one of its fastest racks.
+   In a rack with slow node links, a stripe's blocks also share nodes.
+3. If over 5% of the stripes have no second core, their blocks are offered to all their racks.
+4. Unless the batch is within 3% of its minimum time, a local search exchanges blocks. It matters with few racks, a low rack limit or copysets.
+
+A rack whose node links total under four times its uplink forms no second cores. A batch that needs over 2.5 crossings drops them if that
+is 10% faster. The longest stripes start first.
