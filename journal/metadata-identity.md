@@ -28,3 +28,8 @@ read back.
   worse than a rolled-back disk.
 - Released voters report no ID, so the majority check works once three are upgraded.
 - A restore onto a machine without a marker has nothing to compare with. It prints the ID, and the nodes refuse it.
+
+## The checks in use
+
+A directory or backup must have the ID in `joined/NAME`, a replica the ID of three voters, and a message the receiver's; a sender's name is that of its certificate. Without a majority for one ID, not even a forced
+generation starts. On new machines, the nodes refuse another cluster's metadata. Each group has an ID of its own, and the root refuses a group whose ID has changed.

@@ -133,3 +133,14 @@ For slow and stalled machines (`SlowdownEstimator`), where no estimate changes a
 | Near the end, an attempt is expected to outlast a new one by 0.5 s | The stripe gets a *hedge*: a second attempt, on other holders if necessary. The first with verified pieces commits, and the other is aborted. |
 | The median chain takes over 1.25 times its granted time | The machines limit the batch. Target speeds rise by that factor, so fewer transfers fit. Hedges wait until three quarters of the attempts have ended. |
 | Ready work waits over 20 ms for the CPU of the leader or of most nodes | Fewer stripes are admitted, down to 750 for the leader and 8 for nodes. |
+
+## The responses to failures
+
+| Event | Response |
+|---|---|
+| An attempt fails | The stripe is planned again after 0.1 to 10 s, and [skipped](../docs/archival.md#skipped-blocks) after 12 failures. Lost leases and cancellations do not count. |
+| A failure names a node | Plans avoid it for 1 to 8 s. If it could not create a file, it receives no pieces for 60 s. |
+| A holder is down | Stripes are formed as if it were up for its first minute. Plans made without it are redone when it returns. |
+| A node restarts after it has verified a kept replica | It verifies the replica again before the commit. |
+| A block is deleted | Before its attempt opens, the other nine are grouped again. Afterwards it is [pinned](../docs/compaction.md), and the stripe commits. |
+| A cap is too low for one stripe's allowances | The job waits, and its status names the link. |
