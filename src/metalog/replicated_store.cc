@@ -189,7 +189,9 @@ class EtcdStore final : public ReplicatedStore {
     if (const ReadSnapshot& snapshot = replica_->committed_snapshot();
         mark_snapshot_.lock() != snapshot) {
       mark_snapshot_ = snapshot;
-      mark_.set_cluster_id(replica_->cluster_id());
+      // The replica of a new cluster records its ID only at the next housekeeping.
+      const std::string& cluster_id = replica_->cluster_id();
+      mark_.set_cluster_id(cluster_id.empty() ? ReadClusterId(*snapshot) : cluster_id);
       mark_.set_branch_id(GetBranchId(*snapshot));
       mark_.set_index(replica_->committed_index());
       mark_.set_unix_ms(GetMarkUnixMs(*snapshot, GetUnixMilliseconds()));
