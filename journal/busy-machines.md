@@ -97,15 +97,14 @@ Here the tunnel carries the target, for a fifth of the cores, and by itself rais
 
 ## CPU time against 0.2.1
 
-One pair of runs with the method of [buffers.md](buffers.md), on eight cores of a busy machine and under a profiler. Seconds of all roles per GB; the target is 0.55.
+28 nodes as in [buffers.md](buffers.md), one batch, on eight cores of a machine that did other work. The versions alternated. Seconds of all roles per GB; the target is 0.55.
 
-| | 0.2.1 | 8070d963 | Ratio |
+| | 0.2.1 | 783aaca0 | Ratios; their median |
 |---|---|---|---|
-| Archival | 10.3 | 4.9 | 0.47 |
-| Rebuilding two lost nodes in turn, about 0.3 GB each | 39.4, 35.4 | 28.7, 31.6 | **0.73, 0.89** |
-| The nodes' part of that | 35.8, 31.1 | 21.2, 23.3 | 0.59, 0.75 |
+| Archival, six pairs | 8.3 to 10.5 | 4.0 to 6.2, and once 8.3 | 0.49, 0.51, 0.52, 0.52, 0.59, 0.83; **0.52** |
+| Rebuilding a lost node's 0.2 to 0.3 GB, two in each of three pairs | 46 to 61 | 23 to 35 | 0.43, 0.52, 0.54, 0.56, 0.58, 0.59; **0.55** |
 
-So small a rebuild carries 3 s of the idle cluster, of which the metas' part has doubled to 6 to 7 s/GB. Its chains send ten bytes for each, mostly in writes of 64 to 128 KB.
+An earlier pair with 8070d963, under a profiler, gave 0.47 for archival but 0.73 and 0.89 for the rebuilds. So small a rebuild carries 3 s of the idle cluster, and the noise is as large as the margin.
 
 ## A queue at a slow disk
 
