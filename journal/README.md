@@ -15,6 +15,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [What the fixes since 0.2.0 cost](cost-of-fixes.md)
 - [Filling the links of 2,400 nodes](full-size-job.md)
 - [Showing where a job's time went](job-report.md)
+- [When the machines limit a job](busy-machines.md)
 
 ## Planning
 
@@ -24,6 +25,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Kept replicas](kept-replicas.md)
 - [Recombination](recombination.md)
 - [Planning with disks](planning-with-disks.md)
+- [Selecting by prefix without listing objects](prefix-selection.md)
 
 ## Scheduling and the model
 
@@ -60,6 +62,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Why blocks were short](full-blocks.md)
 - [The read tail on stalling machines](read-tail.md)
 - [Batched lookups, and the cost of a request](batched-lookups.md)
+- [S3 beside SeaweedFS and MinIO](s3-peers.md)
 
 ## Nodes and disks
 
@@ -75,6 +78,9 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Repair and compaction](repair.md)
 - [Repair delay, maintenance and rebalancing](repair-delay.md)
 - [Compaction](compaction.md)
+- [Layouts that are cheap to repair](repair-layouts.md)
+- [Reconcile by digests](inventory-digests.md)
+- [fsck and the scrub on all disks, and the end of a freeze](parallel-fsck.md)
 
 ## Metadata
 
@@ -87,6 +93,12 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Metadata groups: the protocol](metadata-groups.md)
 - [Membership](membership.md)
 - [Last-read times](last-read-times.md)
+- [Operations across metadata groups](operations-across-groups.md)
+- [The gateway and metadata groups](gateway-groups.md)
+- [One job over all metadata groups](jobs-across-groups.md)
+- [Eight metadata groups against one](scaling-of-groups.md)
+- [One metadata group: reads beside writes](reads-beside-writes.md)
+- [One metadata group under sustained writes](metadata-at-size.md)
 
 ## Restores and deletion
 

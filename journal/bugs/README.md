@@ -45,6 +45,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A PUT failed when its nodes were only slow](late-prefix-fails-put.md)
 - [With 230,000 buckets, ListBuckets failed and no upload expired](list-buckets-overflow.md)
 - [One DeleteObjects deposed each metadata writer in turn](long-transaction-deposes-writer.md)
+- [The marks of a new cluster lacked its ID](mark-without-cluster-id.md)
 - [Concurrent listings added gigabytes to every voter](meta-listing-memory.md)
 - [New connections starved beside busy ones](new-connections-starve.md)
 - [Reads that queue for 15 s on a gateway's link all start to decode (open)](old-reads-bypass-hedge-limit.md)
@@ -276,6 +277,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [After an undetected rollback, upload expiry deletes a completed object](rollback-expires-completed-upload.md)
 - [A running gateway deleted a block whose commit a restore had lost](running-gateway-skips-quarantine.md)
 - [`fsck` took a draining node that had run through the restore as lost](running-node-drain-ends-freeze.md)
+- [A second recovery froze deletes after `fsck` had ended the freeze](second-recovery-after-fsck.md)
 - [Two restores in a row left S3 waiting for nodes that ran](second-restore-blocks-s3.md)
 - [After a second restore, added disks stayed unrecorded](second-restore-forgets-added-disks.md)
 - [A second restore brought a revoked key back for good](second-restore-revives-revoked-key.md)
