@@ -79,6 +79,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Repair delay, maintenance and rebalancing](repair-delay.md)
 - [Compaction](compaction.md)
 - [Layouts that are cheap to repair](repair-layouts.md)
+- [The damage table](damage-table.md)
+- [Urgent repair uses the links](urgent-repair.md)
 - [Reconcile by digests](inventory-digests.md)
 - [fsck and the scrub on all disks, and the end of a freeze](parallel-fsck.md)
 
