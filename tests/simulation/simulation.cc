@@ -172,6 +172,8 @@ World::World(uint64_t seed, const ScheduleOptions& options)
       namespace_invariants(std::make_unique<NamespaceInvariants>(*this)),
       cluster_operator(std::make_unique<Operator>(*this)) {
   instance = this;
+  // As if the operator had set repair_share, which then caps every flow of maintenance.
+  if (seed % 2 == 1) config.urgent_repair_share = config.repair_share;
   for (GroupId group = 0; group < group_count; ++group) {
     metas.push_back(std::make_unique<MetaServer>(*this, group));
   }

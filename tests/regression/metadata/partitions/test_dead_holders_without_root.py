@@ -37,7 +37,7 @@ def list_holders(cluster: Cluster, body: bytes, block_index: int) -> set[str]:
 @pytest.mark.xfail(strict=True, raises=UnreadableWriteError, reason="only the root sees heartbeats")
 def test_the_write_is_refused(create_cluster) -> None:
     cluster = create_cluster(
-        nodes_per_rack=2,
+        nodes_per_rack=4,
         meta_group_count=GROUP_COUNT,
         pack_objects=False,
         settings=f"[cluster]\nmax_block_size = {MIB}",
