@@ -155,7 +155,7 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
   const pid_t parent = getpid();
   // fork would stop the event loop while it copies the cache's page tables, and posix_spawn cannot
   // set the parent-death signal.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTNEXTLINE(bugprone-unsafe-functions)
   const pid_t child = vfork();
   if (child < 0) return MakeErrnoStatus("fork etcd");
   if (child == 0) {
@@ -170,7 +170,6 @@ absl::Status EtcdProcess::Launch(const std::vector<std::string>& arguments,
     }
     _exit(kExecFailureStatus);
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   current_pid = pid_ = child;
   return absl::OkStatus();
 }
