@@ -42,3 +42,22 @@ If an idle machine shows none, remove it.
 
 It had 242, 245 and 178 MB/s, against 82 to 88 for ad20390. The connection's thread decoded, and received more than its share of the pieces. With decoding on the thread pool it still took 2.6 ms
 for each MiB. With the pieces also read by all threads in turn it takes 1.7 ms, which would allow 600 MB/s. A busy machine then gave 301 MB/s, once. The next limit is probably a thread's decode memory, which holds four slices.
+
+## Both versions on an idle machine
+
+Three alternating runs on 32 cores, in their order. Each cell has the rates, then the median CPU time of a request in ms.
+
+| Request | ad20390 | 33a4b8d |
+|---|---|---|
+| GET 4 KiB | 17,384; 16,046; 13,319: 0.78 | 14,206; 13,252; 15,101: 0.65 |
+| GET 4 KiB, 512 connections | 38,978; 35,642; 29,256: 0.51 | 41,128; 31,117; 33,041: 0.43 |
+| GET 256 KiB | 9,125; 8,417; 6,880: 1.8 | 8,602; 7,838; 8,063: 1.5 |
+| GET 4 MiB | 798; 779; 728: 20 | 987; 903; 868: 16 |
+| PUT 4 KiB | 2,993; 2,780; 2,664: 2.6 | 3,384; 3,020; 3,108: 1.3 |
+| PUT 4 KiB, 512 connections | 23,967; 22,056; 19,132: 0.44 | 18,413; 17,323; 17,854: 0.37 |
+| PUT 256 KiB | 1,945; 1,859; 1,736: 7.1 | 1,298; 1,277; 1,353: 5.9 |
+| PUT 4 MiB | 201; 276; 248: 78 | 362; 307; 302: 60 |
+| One decoded stream, MB/s | 86; 74; 73 | 300; 287; 296 |
+
+The parallel commits did not remove either regression of PUTs; they were not timed by themselves. The adaptive spacing of lookup batches is slower than ad20390 on 32 connections,
+where the fixed 200 µs had matched it. Both are the next things to fix.

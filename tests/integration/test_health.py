@@ -88,8 +88,12 @@ def test_job_has_no_eta_while_paused_or_without_metadata(create_cluster) -> None
     start_job(cluster, "--bucket", BUCKET)
     wait_for_stripes_in_flight(cluster)
     wait_until(lambda: get_job_status(cluster)["eta_s"], "an ETA")
-    text = cluster.run("archive", "status").stdout
-    assert re.search(r"ETA .*, at \d\d:\d\d:\d\d", text) and "% of its cap" in text
+    # With so few stripes in flight, there are moments when no link is half used.
+    text = wait_until(
+        lambda: "% of its cap" in (output := cluster.run("archive", "status").stdout) and output,
+        "a bottleneck link",
+    )
+    assert re.search(r"ETA .*, at \d\d:\d\d:\d\d", text)
 
     assert cluster.run_json("archive", "pause")["eta_s"] is None
 

@@ -366,8 +366,9 @@ def test_a_disk_that_limits_a_job_is_shown_against_its_cap(create_cluster) -> No
         return any(link.endswith(".disk") and 0.5 < use < 1.01 for link, use in uses)
 
     wait_until(is_disk_at_its_cap, "a disk is the bottleneck")
-    for text in (cluster.run("archive", "status").stdout, fetch_page(cluster, get_leader(cluster))):
-        assert re.search(r"r\dn\d\.disk at \d+% of its cap", text)
+    pattern = re.compile(r"r\dn\d\.disk at \d+% of its cap")
+    wait_until(lambda: pattern.search(cluster.run("archive", "status").stdout), "the disk's name")
+    wait_until(lambda: pattern.search(fetch_page(cluster, get_leader(cluster))), "it on the page")
 
 
 def test_restore_after_one_disk_was_replaced_and_one_removed(
