@@ -27,6 +27,7 @@ bool MustReachAllGroups(const proto::MetaRequest& envelope) {
     const auto request = metadata::ParseRequestBody<proto::PutAccessKeyRequest>(envelope);
     return request.ok() && request->key().revoked();
   }
+  if (IsMethod<proto::PutBucketSettingRequest>(envelope)) return true;
   if (!IsMethod<proto::SetMaintenanceRequest>(envelope)) return false;
   const auto request = metadata::ParseRequestBody<proto::SetMaintenanceRequest>(envelope);
   return request.ok() && request->duration_ms() > 0;

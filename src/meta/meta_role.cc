@@ -171,7 +171,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
                : absl::UnavailableError("has no quorum or is catching up, or its disk is stalled");
   };
   Spawn(context.executor, service.CollectGarbageForever());
-  Spawn(context.executor, service.MigrateDigestsForever());
+  Spawn(context.executor, service.MigrateRecordsForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, service.groups().RunForever());
   Spawn(context.executor, service.ReportLookupsForever());

@@ -10,6 +10,7 @@
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
+#include "metadata/bucket_usage.h"
 #include "metadata/digest_index.h"
 #include "metadata/history.h"
 #include "metadata/state_machine.h"
@@ -251,10 +252,11 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   };
   const bool is_upload = IsMethod<proto::CommitAppendsRequest>(request) ||
                          IsMethod<proto::CommitWriteRequest>(request);
-  // The first three are short requests that read thousands of records.
+  // The first four are short requests that read thousands of records.
   const bool is_bulk = IsMethod<proto::ChangeDisksRequest>(request) ||
                        IsMethod<proto::CollectGarbageRequest>(request) ||
                        IsMethod<proto::MigrateCopyDigestsRequest>(request) ||
+                       IsMethod<proto::CountStoredObjectsRequest>(request) ||
                        (!is_upload && request.body().size() > kMaxShortTransactionBytes);
   TransactionFunction dry_run;
   // The record of a random object is on the disk, which the event loop must not wait for.
@@ -330,14 +332,19 @@ Task<void> MetaService::CollectGarbageForever() {
 }
 
 // One step at a time, each with a dry run, so customers' transactions go first.
-Task<void> MetaService::MigrateDigestsForever() {
+Task<void> MetaService::MigrateRecordsForever() {
+  const auto is_due = [&](auto predicate) {
+    return predicate(metadata::Reader(*store_.GetLocalSnapshot()));
+  };
   while (true) {
     if (IsClusterTimeSynchronized() && UpdateWriterState() &&
-        metadata::IsDigestMigrationDue(metadata::Reader(*store_.GetLocalSnapshot()))) {
-      const proto::MetaRequest request = MakeOwnRequest<proto::MigrateCopyDigestsRequest>();
+        (is_due(metadata::IsDigestMigrationDue) || is_due(metadata::IsObjectCountDue))) {
+      const proto::MetaRequest request = is_due(metadata::IsDigestMigrationDue)
+                                             ? MakeOwnRequest<proto::MigrateCopyDigestsRequest>()
+                                             : MakeOwnRequest<proto::CountStoredObjectsRequest>();
       const Result result = co_await RunTransaction(request);
       if (result.ok()) continue;
-      spdlog::warn("migration of the copy digests: {}", result.status().ToString());
+      spdlog::warn("migration of stored records: {}", result.status().ToString());
     }
     co_await Sleep(kGarbageInterval);
   }

@@ -47,7 +47,7 @@ class MetaService {
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
   Task<void> AdvanceTimeForever();
-  Task<void> MigrateDigestsForever();
+  Task<void> MigrateRecordsForever();
   Task<void> ReportLookupsForever() { return reads_.ReportLookupsForever(); }
 
  private:

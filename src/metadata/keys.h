@@ -15,6 +15,7 @@ namespace stripeline::metadata {
 enum class Table : char {
   kSingleton = 'M',        // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
   kBucket = 'B',           // bucket -> BucketRecord
+  kBucketUsage = 'V',      // bucket, NUL, shard index -> BucketUsage
   kObject = 'o',           // bucket, NUL, key -> ObjectRecord
   kUpload = 'U',           // bucket, NUL, key, NUL, upload ID -> UploadRecord
   kPart = 'P',             // upload ID, part number -> PartRecord

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "proto/buckets.pb.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
@@ -37,6 +38,11 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(AddCopyIntent,     ObjectChangeResponse,     kRecorded)    \
   X(RemoveCopyIntents, MetaAck,                  kTransaction) \
   X(ListBuckets,       ListBucketsResponse,      kQuery)       \
+  X(PutBucketSetting,  ObjectChangeResponse,     kRecorded)    \
+  X(PollBuckets,       PollBucketsResponse,      kQuery)       \
+  X(ReportTraffic,     MetaAck,                  kRecorded)    \
+  X(ListBucketUsage,   ListBucketUsageResponse,  kScan)        \
+  X(CountStoredObjects, MetaAck,                 kTransaction) \
   X(OpenWrite,         MetaAck,                  kTransaction) \
   X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \
   X(CommitAppends,     CommitAppendsResponse,    kRecorded)    \

@@ -5,6 +5,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_split.h>
 
+#include "metadata/bucket_usage.h"
 #include "metadata/closed_uploads.h"
 #include "metadata/conflicts.h"
 #include "metadata/handlers.h"
@@ -17,12 +18,6 @@ namespace {
 
 constexpr size_t kMaxBucketNameBytes = 255;
 
-void CountObject(Transaction& state, const proto::ObjectRecord& object, int64_t sign) {
-  state.AddSpace(proto::SpaceCounters::kObjectCountFieldNumber, sign);
-  state.AddSpace(proto::SpaceCounters::kObjectBytesFieldNumber,
-                 sign * static_cast<int64_t>(object.size()));
-}
-
 void StoreObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
   object.set_modified_at_unix_ms(state.now_unix_ms());
   std::string key = MakeObjectKey(bucket, object.key());
@@ -30,6 +25,16 @@ void StoreObject(Transaction& state, std::string_view bucket, proto::ObjectRecor
 }
 
 }  // namespace
+
+void CountObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object,
+                 int64_t sign) {
+  const int64_t object_bytes = sign * static_cast<int64_t>(object.size());
+  state.AddSpace(proto::SpaceCounters::kObjectCountFieldNumber, sign);
+  state.AddSpace(proto::SpaceCounters::kObjectBytesFieldNumber, object_bytes);
+  if (MakeObjectKey(bucket, object.key()) < state.GetCursors().counted_objects_end_key()) {
+    state.AddBucketUsage(bucket, sign, object_bytes);
+  }
+}
 
 proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
                                                proto::ObjectOutcome outcome) {
@@ -74,10 +79,10 @@ void ReplaceObject(Transaction& state, std::string_view bucket,
                    const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
                    Extents& released) {
   if (old_object) {
-    CountObject(state, *old_object, -1);
+    CountObject(state, bucket, *old_object, -1);
     released.MergeFrom(old_object->extents());
   }
-  CountObject(state, object, 1);
+  CountObject(state, bucket, object, 1);
   StoreObject(state, bucket, std::move(object));
 }
 
@@ -108,6 +113,7 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
   const proto::ObjectOutcome outcome = CheckBucketDeletable(state, bucket, request.closing_id());
   if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
   CloseUploadsOfBucket(state, bucket);
+  RemoveBucketUsage(state, bucket);
   state.Delete(MakeKey(Table::kBucket, bucket));
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }
@@ -126,8 +132,14 @@ absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
   if (outcome == proto::OBJECT_OK) {
     if (auto conflict = FindObjectConflict(state, request.bucket(), request.key()))
       return *conflict;
-    *object->mutable_attributes() = request.attributes();
-    StoreObject(state, request.bucket(), *std::move(object));
+    if (request.has_is_public()) {
+      object->mutable_attributes()->set_is_public(request.is_public());
+      state.PutBytes(MakeObjectKey(request.bucket(), request.key()),
+                     EncodeObject(*std::move(object)));
+    } else {
+      *object->mutable_attributes() = request.attributes();
+      StoreObject(state, request.bucket(), *std::move(object));
+    }
   }
   return MakeChangeResponse(state, outcome);
 }
@@ -160,7 +172,7 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
   }
   Extents released;
   for (const auto& [key, object] : objects) {
-    CountObject(state, object, -1);
+    CountObject(state, request.bucket(), object, -1);
     released.MergeFrom(object.extents());
     state.Delete(MakeObjectKey(request.bucket(), key));
   }

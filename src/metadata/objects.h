@@ -30,6 +30,11 @@ proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondi
 proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view bucket,
                                        std::string_view key, std::string_view upload_id);
 
+// Adds `object` to the counters of the group and of `bucket`, or with a `sign` of -1 subtracts it.
+// Every transaction that stores or deletes an object's record must call it.
+void CountObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object,
+                 int64_t sign);
+
 // Stores `object` and appends the extents of `old_object` to `released`.
 void ReplaceObject(Transaction& state, std::string_view bucket,
                    const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "metadata/bucket_settings.h"
 #include "metadata/handlers.h"
 
 namespace stripeline::metadata {
@@ -51,6 +52,8 @@ absl::StatusOr<proto::MetaAck> PutAccessKey(Transaction& state,
         "an access key needs an ID, and a secret unless it is revoked");
   }
   RETURN_IF_ERROR(CheckCount("key_bytes", record.ByteSizeLong(), kMaxAccessKeyBytes));
+  // A gateway of the previous version would ignore them.
+  if (record.permissions() != 0) RETURN_IF_ERROR(RequireUpgradedCluster(state, "permissions"));
   const std::string key = MakeKey(Table::kAccessKey, record.access_key());
   if (!record.revoked() && state.Contains(key)) {
     return absl::AlreadyExistsError("the access key exists: access_key=" + record.access_key());

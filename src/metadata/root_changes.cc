@@ -24,27 +24,30 @@ std::string FindNextSharedTable(const std::string& key) {
   return "";
 }
 
-void AddEntry(std::string_view key, std::optional<std::string_view> value,
-              proto::SyncGroupResponse& response) {
+// Returns the entry's size in bytes.
+size_t AddEntry(std::string_view key, std::optional<std::string_view> value,
+                proto::SyncGroupResponse& response) {
   proto::RootEntry& entry = *response.add_entries();
   entry.set_key(std::string(key));
   // A group needs only to know that a job exists.
   if (value) entry.set_value(key.starts_with(MakeKey(Table::kJob)) ? "" : std::string(*value));
+  return entry.ByteSizeLong();
 }
 
 void ReadCopyPage(const Reader& state, proto::SyncGroupResponse& response) {
   const std::string begin_key = response.membership().next_copy_key();
   std::string end_key = GetPrefixEnd(begin_key.substr(0, 1));
   std::string next_key = FindNextSharedTable(begin_key);
-  state.store().Scan(begin_key, std::string(end_key),
-                     [&](std::string_view key, std::string_view value) {
-                       if (response.entries_size() == kMaxPageEntryCount) {
-                         end_key = next_key = key;
-                         return false;
-                       }
-                       AddEntry(key, value, response);
-                       return true;
-                     });
+  size_t page_bytes = 0;
+  state.store().Scan(
+      begin_key, std::string(end_key), [&](std::string_view key, std::string_view value) {
+        if (response.entries_size() == kMaxPageEntryCount || page_bytes > kMaxPageValueBytes) {
+          end_key = next_key = key;
+          return false;
+        }
+        page_bytes += AddEntry(key, value, response);
+        return true;
+      });
   response.set_begin_key(begin_key);
   response.set_end_key(end_key);
   response.mutable_membership()->set_next_copy_key(next_key);
@@ -95,14 +98,19 @@ void ReadRootChanges(const Reader& state, proto::SyncGroupResponse& response) {
   if (!membership.next_copy_key().empty()) return ReadCopyPage(state, response);
   proto::RootPosition& position = *membership.mutable_position();
   std::set<std::string> keys;
-  while (position.change_number() < head.change_number() && keys.size() < kMaxPageEntryCount) {
+  size_t page_bytes = 0;
+  while (position.change_number() < head.change_number() && keys.size() < kMaxPageEntryCount &&
+         page_bytes <= kMaxPageValueBytes) {
     position.set_change_number(position.change_number() + 1);
     const auto change =
         state.Get<proto::RootChangeRecord>(MakeKey(Table::kRootChange, position.change_number()));
     position.set_change_id(change.change_id());
-    keys.insert(change.keys().begin(), change.keys().end());
+    for (const std::string& key : change.keys()) {
+      if (keys.insert(key).second) page_bytes += AddEntry(key, state.store().Get(key), response);
+    }
   }
-  for (const std::string& key : keys) AddEntry(key, state.store().Get(key), response);
+  std::sort(response.mutable_entries()->begin(), response.mutable_entries()->end(),
+            [](const auto& left, const auto& right) { return left.key() < right.key(); });
   response.set_has_more(position.change_number() < head.change_number());
 }
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "metadata/bucket_settings.h"
+#include "metadata/bucket_usage.h"
 #include "metadata/closed_uploads.h"
 #include "metadata/disks.h"
 #include "metadata/groups.h"
@@ -119,6 +121,8 @@ void ApplyBucketChange(Transaction& state, const std::string& key,
   if (own && !value && (has_keys(Table::kObject) || (!was_closed && has_keys(Table::kUpload)))) {
     // No deletion has found it empty, so the root or this group was restored.
     own->clear_closing_id();
+    // Its settings may predate a withdrawal of public access.
+    SetBucketSetting(*own, MakeFullBlockRequest(bucket), state.request_id());
     state.Put(key, *own);
     return state.Put(MakeOfferKey(key), *own);
   }
@@ -130,6 +134,7 @@ void ApplyBucketChange(Transaction& state, const std::string& key,
   if (is_deleted || state.Contains(deletion_key)) {
     state.Delete(deletion_key);
     CloseUploadsOfBucket(state, bucket);
+    RemoveBucketUsage(state, bucket);
   }
   // A new bucket must not have the uploads of a deleted one. See AwaitsUploadRemoval.
   if (value && !state.Contains(deletion_key)) state.PutBytes(key, *value);

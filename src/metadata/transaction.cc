@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/bucket_usage.h"
 #include "metadata/disk_state.h"
 #include "metadata/maintenance.h"
 #include "metadata/object_version.h"
@@ -46,6 +47,13 @@ bool Transaction::IsCopyAvailable(const proto::BlockCopy& copy) {
          environment_.is_disk_serving(node_id, copy.disk_index());
 }
 
+void Transaction::AddBucketUsage(std::string_view bucket, int64_t object_count,
+                                 int64_t object_bytes) {
+  proto::BucketUsage& delta = usage_deltas_[std::string(bucket)];
+  delta.set_object_count(delta.object_count() + object_count);
+  delta.set_object_bytes(delta.object_bytes() + object_bytes);
+}
+
 void Transaction::FinishRootChange() {
   if (!shared_keys_.empty()) RecordRootChange(*this, std::exchange(shared_keys_, {}));
 }
@@ -60,6 +68,9 @@ void Transaction::Finish() {
   }
   if (std::ranges::any_of(space_deltas_, [](const auto& entry) { return entry.second != 0; })) {
     WriteSpaceCounters();
+  }
+  for (const auto& [bucket, delta] : usage_deltas_) {
+    AddToUsageShard(*this, bucket, space_shard_index_, delta);
   }
 }
 

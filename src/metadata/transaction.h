@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "metadata/node_cache.h"
 #include "metadata/reader.h"
+#include "proto/buckets.pb.h"
 
 namespace stripeline::metadata {
 
@@ -88,6 +89,9 @@ class Transaction : public Reader {
   // Adds `delta` to a field of the space counters, such as kObjectCountFieldNumber.
   void AddSpace(int field_number, int64_t delta) { space_deltas_[field_number] += delta; }
 
+  // Adds to the usage of `bucket`. Call CountObject of metadata/objects.h instead.
+  void AddBucketUsage(std::string_view bucket, int64_t object_count, int64_t object_bytes);
+
   // Makes the counters of this transaction go to a shard that depends on its request ID.
   void SpreadSpaceCounters() {
     space_shard_index_ = static_cast<uint8_t>(request_id_.back()) % kSpaceShardCount;
@@ -122,6 +126,7 @@ class Transaction : public Reader {
   std::optional<proto::CursorRecord> cursors_;
   absl::flat_hash_map<int, int64_t> space_deltas_;
   uint8_t space_shard_index_ = 0;
+  std::map<std::string, proto::BucketUsage, std::less<>> usage_deltas_;
   std::map<std::string, proto::JobCounters> job_counters_;
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   std::vector<std::string> shared_keys_;                           // That it has written.

@@ -112,7 +112,7 @@ Task<absl::Status> MetaServer::Run() {
   for (const ProcessConfig& voter : voters_)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
-  Spawn(service.MigrateDigestsForever());
+  Spawn(service.MigrateRecordsForever());
   if (world_.group_count > 1) Spawn(service.groups().RunForever());
   co_await service.AdvanceTimeForever();
   co_return absl::OkStatus();

@@ -14,6 +14,7 @@
 #include "metadata/object_codec.h"
 #include "metadata/reader.h"
 #include "packing/block_origin.h"
+#include "proto/buckets.pb.h"
 
 namespace stripeline::metadata {
 
@@ -90,13 +91,32 @@ class ConsistencyChecker {
   }
 
   void CheckOwners() {
+    const std::string counted_end_key =
+        state_.GetOrDefault<proto::CursorRecord>(kCursorKey).counted_objects_end_key();
+    std::map<std::string, std::pair<int64_t, int64_t>> uncounted_usage;
     state_.store().ScanPrefix(MakeKey(Table::kObject), [&](auto key, std::string_view value) {
       const proto::ObjectRecord object = DecodeObject(key, value);
       Count("object_count", 1);
       Count("object_bytes", object.size());
+      if (key < counted_end_key) {
+        auto& [count, bytes] =
+            uncounted_usage[std::string(key.substr(1, key.find(kSeparator) - 1))];
+        count += 1;
+        bytes += static_cast<int64_t>(object.size());
+      }
       for (const proto::Extent& extent : object.extents()) AddOwner(extent);
       return true;
     });
+    state_.store().ScanPrefix(MakeKey(Table::kBucketUsage), [&](auto key, std::string_view value) {
+      const auto shard = ParseRecord<proto::BucketUsage>(value);
+      auto& [count, bytes] = uncounted_usage[std::string(key.substr(1, key.find(kSeparator) - 1))];
+      count -= shard.object_count();
+      bytes -= shard.object_bytes();
+      return true;
+    });
+    for (const auto& [bucket, usage] : uncounted_usage) {
+      Expect(usage.first == 0 && usage.second == 0, "wrong usage of bucket " + bucket);
+    }
     for (const auto& part : state_.List<proto::PartRecord>(MakeKey(Table::kPart))) {
       for (const proto::Extent& extent : part.extents()) AddOwner(extent);
     }
