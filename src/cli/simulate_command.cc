@@ -8,8 +8,10 @@
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/timeline_output.h"
 #include "config/files.h"
 #include "sim/simulation.h"
+#include "sim/timeline.h"
 #include "sim/workload.h"
 
 namespace stripeline {
@@ -112,9 +114,13 @@ absl::Status Simulate(const SimulateOptions& options) {
   if (!options.placement_path.empty()) {
     RETURN_IF_ERROR(WritePlacement(scenario, options.placement_path));
   }
-  ASSIGN_OR_RETURN(const nlohmann::json report, SimulateScenario(scenario, strategy));
+  ASSIGN_OR_RETURN(const nlohmann::json report, scenario.timeline
+                                                    ? SimulateTimeline(scenario, strategy)
+                                                    : SimulateScenario(scenario, strategy));
   if (options.is_json) {
     PrintJson(report);
+  } else if (scenario.timeline) {
+    std::cout << FormatTimeline(report);
   } else {
     PrintSummary(report);
   }

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "proto/buckets.pb.h"
-#include "proto/lifecycle.pb.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
@@ -21,16 +20,15 @@ concept OneOf = (std::same_as<Request, Candidates> || ...);
 template <typename Request>
 concept RootRequest =
     OneOf<Request, proto::CreateBucketRequest, proto::CloseBucketRequest,
-          proto::PutBucketSettingRequest, proto::ResumeLifecycleRequest,
-          proto::ReportTrafficRequest, proto::ReopenBucketRequest, proto::ListBucketsRequest,
-          proto::GetSlotMapRequest, proto::SyncGroupRequest, proto::UnfreezeDeletesRequest,
-          proto::GetClusterViewRequest, proto::RegisterNodeRequest, proto::SetNodeModeRequest,
-          proto::GetNodeRequest, proto::AttachDisksRequest, proto::ChangeDisksRequest,
-          proto::SetMaintenanceRequest, proto::ConfirmManifestsRequest, proto::PutAccessKeyRequest,
-          proto::ListAccessKeysRequest, proto::ConfirmPolicyRequest, proto::AcquireLeaseRequest,
-          proto::ReleaseLeaseRequest, proto::GetLeaseRequest, proto::PutJobRequest,
-          proto::DeleteJobRequest, proto::ListJobsRequest, proto::SetShareOverridesRequest,
-          proto::NodeHeartbeatRequest, proto::GetNodeTableRequest>;
+          proto::PutBucketSettingRequest, proto::ReportTrafficRequest, proto::ReopenBucketRequest,
+          proto::ListBucketsRequest, proto::GetSlotMapRequest, proto::SyncGroupRequest,
+          proto::UnfreezeDeletesRequest, proto::GetClusterViewRequest, proto::RegisterNodeRequest,
+          proto::SetNodeModeRequest, proto::GetNodeRequest, proto::AttachDisksRequest,
+          proto::ChangeDisksRequest, proto::SetMaintenanceRequest, proto::ConfirmManifestsRequest,
+          proto::PutAccessKeyRequest, proto::ListAccessKeysRequest, proto::ConfirmPolicyRequest,
+          proto::AcquireLeaseRequest, proto::ReleaseLeaseRequest, proto::GetLeaseRequest,
+          proto::PutJobRequest, proto::DeleteJobRequest, proto::ListJobsRequest,
+          proto::SetShareOverridesRequest, proto::NodeHeartbeatRequest, proto::GetNodeTableRequest>;
 
 // Answered by the group that owns the slot of `bucket` and GetRoutingKey.
 template <typename Request>

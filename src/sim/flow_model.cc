@@ -481,7 +481,7 @@ void FlowModel::Commit(Attempt& attempt) {
   result_.longest_attempt_time =
       std::max(result_.longest_attempt_time, now_ - attempt.admission_time);
   if (window_ && result_.elapsed <= *window_) result_.archived_bytes_in_window += archived_bytes;
-  if (commit_observer_) commit_observer_(plan);
+  if (commit_observer_) commit_observer_(admission);
   recorder_.RecordCommit(admission.attempt, TimePoint(now_));
   engine_->CommitAttempt(admission.attempt);
 }

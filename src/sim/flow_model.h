@@ -71,8 +71,8 @@ class FlowModel {
   // attempts in flight, which a sample of a batch does not reach.
   void SetMaxCommitDelay(Duration delay) { max_commit_delay_ = delay; }
 
-  // Calls `observer` with the plan of each stripe that commits.
-  void SetCommitObserver(std::function<void(const Plan&)> observer) {
+  // Calls `observer` with the admission of each stripe that commits.
+  void SetCommitObserver(std::function<void(const Admission&)> observer) {
     commit_observer_ = std::move(observer);
   }
 
@@ -177,7 +177,7 @@ class FlowModel {
   std::priority_queue<PhaseEnd, std::vector<PhaseEnd>, std::greater<>> phase_ends_;
   std::queue<std::pair<Duration, RateChange>> confirmations_;  // Of rate decreases.
   std::multimap<Duration, std::function<void()>> actions_;
-  std::function<void(const Plan&)> commit_observer_;
+  std::function<void(const Admission&)> commit_observer_;
   Duration now_{};
   Duration planning_time_{};
   Duration archiver_ready_time_{};

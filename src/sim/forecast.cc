@@ -108,6 +108,7 @@ absl::StatusOr<Forecast> RunModel(ForecastRequest request) {
     const double delay_s = kMaxAttemptsInFlight / kMaxStripesPerSecond / factor;
     model->SetMaxCommitDelay(std::max(kMinCommitDelay, FromSeconds(delay_s)));
   }
+  model->SetCommitObserver(std::move(request.commit_observer));
   ASSIGN_OR_RETURN(ModelResult result, model->Run(request.window, request.stop_token));
   if (is_sample) ExtrapolateResult(factor, request.window, result);
   return SummarizeRun(result, model->topology(), request.window);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -24,6 +25,7 @@ struct ForecastRequest {
   std::optional<Duration> window;      // The time that is left of the window.
   bool refines_shares = true;  // Checks the required shares of a small batch by further runs.
   std::stop_token stop_token;
+  std::function<void(const Admission&)> commit_observer;  // See FlowModel. May be empty.
 };
 
 // A link whose share must rise for the batch to meet the window.

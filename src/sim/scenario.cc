@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <ratio>
 
@@ -18,6 +19,12 @@ constexpr double kMaxNumber = 1e9;
 constexpr double kMaxZipfExponent = 10;
 constexpr double kMinFactor = 1e-6;
 constexpr uint64_t kMaxBlockBytes = kGiB;
+constexpr uint64_t kMaxObjectBytes = 8 * kGiB;
+constexpr uint64_t kMaxDiskBytes = kMiB * kGiB;
+constexpr int64_t kMaxDayCount = 3650;
+constexpr int64_t kMinSampleStripeCount = 1000;
+constexpr int64_t kMaxSampleStripeCount = 1'000'000;
+constexpr double kMaxYearlyGrowth = 10;
 constexpr double kBytesPerMegabyte = 1e6;
 
 // In the order of FaultKind and FaultTargetType.
@@ -43,7 +50,7 @@ double ReadLinkRate(const TomlValue& value) {
 }
 
 // Reads ["4MiB", weight] or ["1KiB..4MiB", weight].
-SizeRange ReadSizeRange(const TomlValue& value) {
+SizeRange ReadSizeRange(const TomlValue& value, uint64_t limit_bytes) {
   const std::vector<TomlValue> pair = value.AsArray();
   if (pair.size() != 2) {
     value.Fail("expected [size, weight]");
@@ -55,9 +62,9 @@ SizeRange ReadSizeRange(const TomlValue& value) {
   const auto max_bytes =
       separator == std::string::npos ? min_bytes : ParseByteSize(text.substr(separator + 2));
   if (!min_bytes.ok() || !max_bytes.ok() || *min_bytes == 0 || *min_bytes > *max_bytes ||
-      *max_bytes > kMaxBlockBytes) {
-    value.Fail(absl::StrCat("expected a size or an ascending range from 1B to 1GiB, such as ",
-                            "\"1KiB..4MiB\": actual=\"", text, "\""));
+      *max_bytes > limit_bytes) {
+    value.Fail(absl::StrCat("expected a size or an ascending range from 1B to ", limit_bytes / kGiB,
+                            "GiB, such as \"1KiB..4MiB\": actual=\"", text, "\""));
     return {};
   }
   return {.min_bytes = *min_bytes,
@@ -65,9 +72,11 @@ SizeRange ReadSizeRange(const TomlValue& value) {
           .weight = pair[1].AsNumber(kMinFactor, kMaxNumber)};
 }
 
-std::vector<SizeRange> ReadSizeRanges(const TomlValue& value) {
+std::vector<SizeRange> ReadSizeRanges(const TomlValue& value,
+                                      uint64_t limit_bytes = kMaxBlockBytes) {
   std::vector<SizeRange> ranges;
-  for (const TomlValue& element : value.AsArray()) ranges.push_back(ReadSizeRange(element));
+  for (const TomlValue& element : value.AsArray())
+    ranges.push_back(ReadSizeRange(element, limit_bytes));
   if (ranges.empty()) value.Fail("expected at least one [size, weight]");
   return ranges;
 }
@@ -90,12 +99,54 @@ RackKind ReadRackKind(const TomlTable& table) {
   return kind;
 }
 
+// Reads the keys of [[racks]] that only a timeline has.
+void ReadRackCapacity(const TomlTable& table, uint32_t min_first_day, RackKind& kind) {
+  const TomlValue size = table.Get("disk_size");
+  kind.disk_bytes = size.AsByteSize();
+  if (kind.disk_bytes == 0 || kind.disk_bytes > kMaxDiskBytes) {
+    size.Fail("expected a size from 1B to 1PiB");
+  }
+  if (auto value = table.Find("first_day")) kind.first_day = ReadCount(*value, kMaxDayCount);
+  if (kind.first_day < min_first_day) table.Fail("expected [[racks]] in the order of first_day");
+}
+
+ScenarioTimeline ReadTimeline(const TomlTable& table) {
+  ScenarioTimeline timeline;
+  timeline.day_count = ReadCount(table.Get("days"), kMaxDayCount);
+  if (auto value = table.Find("archived_size")) timeline.archived_bytes = value->AsByteSize();
+  timeline.yearly_upload_growth = ReadNumber(table, "yearly_upload_growth", kMaxYearlyGrowth, 0);
+  if (auto value = table.Find("deleted_fraction")) {
+    const double fraction = value->AsShare();
+    if (fraction == 1) value->Fail("expected a fraction below 1");
+    const Duration period = table.Get("deleted_within").AsPositiveDuration();
+    timeline.daily_delete_rate = -std::log1p(-fraction) * ToSeconds(24h) / ToSeconds(period);
+  }
+  timeline.yearly_disk_failure_rate = ReadNumber(table, "yearly_disk_failure_rate", 1, 0);
+  if (auto days = table.Find("rack_loss_days")) {
+    for (const TomlValue& day : days->AsArray()) {
+      timeline.rack_loss_days.push_back(ReadCount(day, kMaxDayCount));
+    }
+  }
+  if (auto value = table.Find("repair_share")) timeline.repair_share = value->AsShare();
+  if (auto value = table.Find("compaction_threshold")) {
+    timeline.compaction.threshold = value->AsShare();
+  }
+  if (auto value = table.Find("max_deleted_age")) {
+    timeline.compaction.max_deleted_age = value->AsPositiveDuration();
+  }
+  if (auto value = table.Find("sample_stripes")) {
+    timeline.sample_stripe_count =
+        static_cast<uint32_t>(value->AsInteger(kMinSampleStripeCount, kMaxSampleStripeCount));
+  }
+  return timeline;
+}
+
 ScenarioData ReadData(const TomlTable& table) {
   ScenarioData data;
   data.cold_bytes = table.Get("cold_size").AsByteSize();
   if (auto value = table.Find("hot_size")) data.hot_bytes = value->AsByteSize();
   if (auto sizes = table.Find("object_sizes")) {
-    data.object_sizes = ReadSizeRanges(*sizes);
+    data.object_sizes = ReadSizeRanges(*sizes, kMaxObjectBytes);
     if (auto value = table.Find("max_block_size")) {
       data.max_block_bytes = value->AsByteSize();
       if (data.max_block_bytes == 0 || data.max_block_bytes > kMaxBlockBytes)
@@ -200,8 +251,11 @@ absl::StatusOr<Scenario> ReadScenario(const TomlTable& root) {
   if (auto value = root.Find("seed")) {
     scenario.seed = static_cast<uint64_t>(value->AsInteger(0, std::numeric_limits<int64_t>::max()));
   }
+  if (auto value = root.Find("timeline")) scenario.timeline = ReadTimeline(value->AsTable());
   for (const TomlTable& table : root.GetTables("racks")) {
+    const uint32_t previous_day = scenario.racks.empty() ? 0 : scenario.racks.back().first_day;
     scenario.racks.push_back(ReadRackKind(table));
+    if (scenario.timeline) ReadRackCapacity(table, previous_day, scenario.racks.back());
   }
   if (scenario.racks.empty()) root.Fail("expected at least one [[racks]] table");
   scenario.data = ReadData(root.GetTable("data"));
@@ -210,7 +264,12 @@ absl::StatusOr<Scenario> ReadScenario(const TomlTable& root) {
   scenario.writes = ReadWrites(root.GetTable("writes"));
   for (const TomlTable& table : root.GetTables("faults")) {
     scenario.faults.push_back(ReadFault(table));
+    if (scenario.timeline) table.Fail("excludes [timeline], which has its own failures");
   }
+  if (scenario.timeline && !scenario.racks.empty() && scenario.racks.front().first_day > 0) {
+    root.Fail("expected a first [[racks]] table without first_day");
+  }
+  if (scenario.timeline && scenario.data.cold_bytes == 0) root.Fail("expected a cold_size above 0");
   RETURN_IF_ERROR(root.Finish());
   return scenario;
 }

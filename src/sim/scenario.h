@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "repair/compaction_policy.h"
 #include "topology/topology.h"
 
 namespace stripeline {
@@ -25,6 +26,9 @@ struct RackKind {
   uint32_t disks_per_node = 1;
   double disk_access_s = 0;
   double disk_rate = kUnlimitedRate;  // Of one disk.
+  // These two are only for a timeline.
+  uint64_t disk_bytes = 0;
+  uint32_t first_day = 0;
 };
 
 // Sizes drawn log-uniformly from [min_bytes, max_bytes], chosen with `weight` by count.
@@ -105,6 +109,22 @@ struct ScenarioFault {
   bool is_one_way = false;
 };
 
+// Many days, on each of which ScenarioData::cold_bytes are uploaded. See docs/sizing.md.
+struct ScenarioTimeline {
+  uint32_t day_count = 0;
+  uint64_t archived_bytes = 0;  // At the start, without holes.
+  double yearly_upload_growth = 0;
+  // Each archived object is deleted after an exponentially distributed time with this rate.
+  double daily_delete_rate = 0;
+  double yearly_disk_failure_rate = 0;
+  // On each of these days a rack is replaced with an empty one.
+  std::vector<uint32_t> rack_loss_days;
+  std::optional<double> repair_share;
+  CompactionPolicy compaction;
+  // About this many stripes stand for all that are archived.
+  uint32_t sample_stripe_count = 40'000;
+};
+
 // A cluster with its data, customers and faults. The file format is in docs/lab.md.
 struct Scenario {
   std::string name;
@@ -116,6 +136,7 @@ struct Scenario {
   ScenarioReads reads;
   ScenarioWrites writes;
   std::vector<ScenarioFault> faults;
+  std::optional<ScenarioTimeline> timeline;
 };
 
 // Both return InvalidArgument with the file, line and cause for an unknown key or a bad value.

@@ -137,13 +137,8 @@ absl::Status AddRebuildFields(const Scenario& scenario, std::span<const FiredFau
 }  // namespace
 
 absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy) {
-  EngineOptions options;
-  options.batch.strategy = strategy;
-  options.window = scenario.archive.window;
-  StripingOptions& striping = options.batch.striping;
-  ASSIGN_OR_RETURN(striping.policy, ParseStripePolicy(scenario.archive.stripe_policy));
-  striping.seed = scenario.seed;
-  striping.max_pieces_per_rack = static_cast<int>(scenario.archive.max_pieces_per_rack);
+  ASSIGN_OR_RETURN(const EngineOptions options, GetEngineOptions(scenario, strategy));
+  const StripingOptions& striping = options.batch.striping;
 
   ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
   ASSIGN_OR_RETURN(const BatchBounds bounds,
@@ -151,9 +146,7 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
   json report = {{"bound_s", bounds.uplink_s}};
   if (bounds.node_link_s) report["node_link_bound_s"] = *bounds.node_link_s;
   const Topology initial_topology = workload.topology;
-  std::vector<double> customer_rates(workload.read_rates.size());
-  std::ranges::transform(workload.read_rates, workload.write_rates, customer_rates.begin(),
-                         std::plus());
+  const std::vector<double> customer_rates = workload.SumCustomerRates();
   ASSIGN_OR_RETURN(const auto model,
                    FlowModel::Create(std::move(workload.topology), std::move(workload.cold_blocks),
                                      customer_rates, options));
@@ -166,9 +159,9 @@ absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strateg
                          .customer_rates = customer_rates,
                          .max_pieces_per_rack = striping.max_pieces_per_rack,
                          .seed = scenario.seed};
-  model->SetCommitObserver([&](const Plan& plan) {
-    layouts.AddPlan(plan, initial_topology);
-    if (has_loss) rebuild.stripes.push_back(GetPlannedPieces(plan));
+  model->SetCommitObserver([&](const Admission& admission) {
+    layouts.AddPlan(admission.plan, initial_topology);
+    if (has_loss) rebuild.stripes.push_back(GetPlannedPieces(admission.plan));
   });
   ASSIGN_OR_RETURN(const ModelResult result, model->Run(scenario.archive.window));
   if (has_loss) {

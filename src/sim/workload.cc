@@ -58,42 +58,6 @@ std::vector<double> DrawRackWeights(const ScenarioData& data,
   return ComputeZipfWeights(order, data.rack_skew);
 }
 
-absl::StatusOr<Topology> BuildScenarioTopology(const Scenario& scenario) {
-  if (scenario.topology) return *scenario.topology;
-  const std::vector<const RackKind*> racks = ListRacks(scenario);
-  size_t node_count = 0;
-  for (const RackKind* kind : racks) node_count += kind->nodes_per_rack;
-  SeededRandom random(scenario.seed);
-  const std::vector<double> rack_weights = DrawRackWeights(scenario.data, racks, random);
-  const std::vector<double> node_weights =
-      ComputeZipfWeights(DrawPermutation(node_count, random), scenario.data.node_skew);
-
-  Topology topology;
-  for (const RackKind* kind : racks) {
-    const std::string name = absl::StrCat("r", topology.rack_count());
-    ASSIGN_OR_RETURN(
-        const RackId rack,
-        topology.AddRack({.name = name,
-                          .uplink_rate = kind->uplink_rate,
-                          .link_share = kind->link_share.value_or(scenario.archive.link_share)}));
-    NodeDisks disks;
-    if (kind->disk_rate != kUnlimitedRate) {
-      disks = NodeDisks::FromEqualDisks(kind->disks_per_node, kind->disk_access_s, kind->disk_rate);
-    }
-    for (uint32_t index = 0; index < kind->nodes_per_rack; ++index) {
-      const double weight = rack_weights[rack] * node_weights[topology.node_count()];
-      RETURN_IF_ERROR(topology
-                          .AddNode({.name = absl::StrCat(name, "n", index),
-                                    .rack = rack,
-                                    .link_rate = kind->node_rate,
-                                    .disks = disks,
-                                    .placement_weight = weight})
-                          .status());
-    }
-  }
-  return topology;
-}
-
 uint64_t DrawSize(const std::vector<SizeRange>& ranges, SeededRandom& random) {
   double total_weight = 0;
   for (const SizeRange& range : ranges) total_weight += range.weight;
@@ -109,36 +73,17 @@ uint64_t DrawSize(const std::vector<SizeRange>& ranges, SeededRandom& random) {
   return static_cast<uint64_t>(min_bytes * std::pow(ratio, random.DrawFraction()));
 }
 
-// Returns the lengths of the blocks that a sample of the objects gives, each as often as it occurs.
-// As in the gateway, the block sizes depend on how much was stored before the object.
-std::vector<uint32_t> SampleBlockLengths(const ScenarioData& data, SeededRandom& random) {
-  std::vector<uint32_t> lengths;
-  std::map<uint64_t, uint64_t> open_bytes;  // By the size of the packed block.
-  while (lengths.size() < kBlockLengthSampleSize) {
-    const auto stored_bytes =
-        static_cast<uint64_t>(random.DrawFraction() * static_cast<double>(data.cold_bytes));
-    const BlockSizes sizes = ChooseBlockSizes(stored_bytes, data.max_block_bytes, true);
-    const uint64_t object_bytes = DrawSize(data.object_sizes, random);
-    lengths.insert(lengths.end(), object_bytes / sizes.dedicated_bytes, sizes.dedicated_bytes);
-    const uint64_t remainder = object_bytes % sizes.dedicated_bytes;
-    uint64_t& bytes = open_bytes[sizes.packed_bytes];
-    if (remainder >= sizes.packing_threshold_bytes) {
-      lengths.push_back(remainder);
-    } else if (bytes += std::max(remainder, sizes.packed_bytes / kMaxSampledObjectsPerBlock);
-               bytes >= sizes.packed_bytes) {
-      bytes -= sizes.packed_bytes;
-      lengths.push_back(sizes.packed_bytes);
-    }
-  }
-  return lengths;
-}
-
 absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
                                                    const Topology& topology) {
   const ScenarioData& data = scenario.data;
   SeededRandom random(MixBits(scenario.seed));
   std::vector<uint32_t> lengths;
-  if (data.block_sizes.empty()) lengths = SampleBlockLengths(data, random);
+  if (data.block_sizes.empty()) {
+    for (const BlockContents& block :
+         SampleBlockContents(data, kBlockLengthSampleSize, 0, data.cold_bytes, random)) {
+      lengths.push_back(block.length);
+    }
+  }
   const uint64_t max_size =
       lengths.empty() ? std::ranges::max(data.block_sizes, {}, &SizeRange::max_bytes).max_bytes
                       : std::ranges::max(lengths);
@@ -187,22 +132,6 @@ void AddReadLoad(const Topology& topology, const Block& block, double rate,
   }
 }
 
-// Hot and new blocks are placed like the cold ones, so those stand for them.
-void EstimateCustomerLoad(const Scenario& scenario, Workload& workload) {
-  const Topology& topology = workload.topology;
-  workload.read_rates.resize(topology.link_id_limit());
-  workload.write_rates.resize(topology.link_id_limit());
-  const double scale =
-      kSegmentWireBytes / kSegmentPayloadBytes / static_cast<double>(workload.cold_blocks.size());
-  for (const Block& block : workload.cold_blocks) {
-    AddReadLoad(topology, block, scenario.reads.rate * scale, workload.read_rates);
-    for (const NodeId node : block.holders) {
-      workload.write_rates[GetNodeInLink(node)] += scenario.writes.rate * scale;
-      workload.write_rates[GetUplinkIn(topology.rack_of(node))] += scenario.writes.rate * scale;
-    }
-  }
-}
-
 void AssignDiskSpace(const Scenario& scenario, Workload& workload) {
   Topology& topology = workload.topology;
   std::vector<double> cold_bytes(topology.node_count());
@@ -228,7 +157,125 @@ void AssignDiskSpace(const Scenario& scenario, Workload& workload) {
   }
 }
 
+// The sums over the objects of an open packed block.
+struct PackedObjects {
+  uint64_t bytes = 0;
+  double squared_bytes = 0;
+};
+
 }  // namespace
+
+std::vector<double> Workload::SumCustomerRates() const {
+  std::vector<double> rates(read_rates.size());
+  std::ranges::transform(read_rates, write_rates, rates.begin(), std::plus());
+  return rates;
+}
+
+std::vector<BlockContents> SampleBlockContents(const ScenarioData& data, size_t block_count,
+                                               uint64_t min_stored_bytes, uint64_t max_stored_bytes,
+                                               SeededRandom& random) {
+  std::vector<BlockContents> blocks;
+  const auto add_blocks = [&](size_t count, uint64_t length, size_t object_index,
+                              double object_count = 1) {
+    blocks.insert(blocks.end(), count,
+                  {.length = static_cast<uint32_t>(length),
+                   .object_count = static_cast<uint32_t>(std::max(1.0, std::round(object_count))),
+                   .object_index = static_cast<uint32_t>(object_index)});
+  };
+  std::map<uint64_t, PackedObjects> open_blocks;  // By the size of the packed block.
+  while (blocks.size() < block_count) {
+    const size_t object_index = blocks.size();
+    if (data.object_sizes.empty()) {
+      add_blocks(1, DrawSize(data.block_sizes, random), object_index);
+      continue;
+    }
+    const uint64_t stored_bytes =
+        min_stored_bytes +
+        static_cast<uint64_t>(random.DrawFraction() *
+                              static_cast<double>(max_stored_bytes - min_stored_bytes));
+    const BlockSizes sizes = ChooseBlockSizes(stored_bytes, data.max_block_bytes, true);
+    const uint64_t object_bytes = DrawSize(data.object_sizes, random);
+    add_blocks(object_bytes / sizes.dedicated_bytes, sizes.dedicated_bytes, object_index);
+    const uint64_t remainder = object_bytes % sizes.dedicated_bytes;
+    if (remainder >= sizes.packing_threshold_bytes) {
+      add_blocks(1, remainder, object_index);
+      continue;
+    }
+    PackedObjects& open = open_blocks[sizes.packed_bytes];
+    const uint64_t bytes = std::max(remainder, sizes.packed_bytes / kMaxSampledObjectsPerBlock);
+    open.bytes += bytes;
+    open.squared_bytes += std::pow(static_cast<double>(bytes), 2);
+    if (open.bytes < sizes.packed_bytes) continue;
+    add_blocks(1, sizes.packed_bytes, blocks.size(),
+               std::pow(static_cast<double>(open.bytes), 2) / open.squared_bytes);
+    open.bytes -= sizes.packed_bytes;
+    open.squared_bytes = std::pow(static_cast<double>(open.bytes), 2);
+  }
+  return blocks;
+}
+
+absl::StatusOr<Topology> BuildScenarioTopology(const Scenario& scenario) {
+  const std::vector<const RackKind*> racks = ListRacks(scenario);
+  size_t node_count = 0;
+  for (const RackKind* kind : racks) node_count += kind->nodes_per_rack;
+  SeededRandom random(scenario.seed);
+  const std::vector<double> rack_weights = DrawRackWeights(scenario.data, racks, random);
+  const std::vector<double> node_weights =
+      ComputeZipfWeights(DrawPermutation(node_count, random), scenario.data.node_skew);
+
+  Topology topology = scenario.topology.value_or(Topology());
+  for (const RackKind* kind : racks) {
+    const std::string name = absl::StrCat("r", topology.rack_count());
+    ASSIGN_OR_RETURN(
+        const RackId rack,
+        topology.AddRack({.name = name,
+                          .uplink_rate = kind->uplink_rate,
+                          .link_share = kind->link_share.value_or(scenario.archive.link_share)}));
+    NodeDisks disks;
+    if (kind->disk_rate != kUnlimitedRate) {
+      disks = NodeDisks::FromEqualDisks(kind->disks_per_node, kind->disk_access_s, kind->disk_rate);
+    }
+    for (uint32_t index = 0; index < kind->nodes_per_rack; ++index) {
+      const double weight = rack_weights[rack] * node_weights[topology.node_count()];
+      RETURN_IF_ERROR(topology
+                          .AddNode({.name = absl::StrCat(name, "n", index),
+                                    .rack = rack,
+                                    .link_rate = kind->node_rate,
+                                    .disks = disks,
+                                    .placement_weight = weight})
+                          .status());
+    }
+  }
+  RETURN_IF_ERROR(topology.SetDiskShare(scenario.archive.disk_share));
+  return topology;
+}
+
+void EstimateCustomerLoad(const Scenario& scenario, Workload& workload) {
+  AssignReadRates(scenario.reads, workload.cold_blocks);
+  const Topology& topology = workload.topology;
+  workload.read_rates.resize(topology.link_id_limit());
+  workload.write_rates.resize(topology.link_id_limit());
+  const double scale =
+      kSegmentWireBytes / kSegmentPayloadBytes / static_cast<double>(workload.cold_blocks.size());
+  for (const Block& block : workload.cold_blocks) {
+    AddReadLoad(topology, block, scenario.reads.rate * scale, workload.read_rates);
+    for (const NodeId node : block.holders) {
+      workload.write_rates[GetNodeInLink(node)] += scenario.writes.rate * scale;
+      workload.write_rates[GetUplinkIn(topology.rack_of(node))] += scenario.writes.rate * scale;
+    }
+  }
+}
+
+absl::StatusOr<EngineOptions> GetEngineOptions(const Scenario& scenario, Strategy strategy) {
+  EngineOptions options;
+  options.batch.strategy = strategy;
+  options.window = scenario.archive.window;
+  StripingOptions& striping = options.batch.striping;
+  ASSIGN_OR_RETURN(striping.policy, ParseStripePolicy(scenario.archive.stripe_policy));
+  striping.seed = scenario.seed;
+  striping.max_pieces_per_rack = static_cast<int>(scenario.archive.max_pieces_per_rack);
+  return options;
+}
 
 absl::StatusOr<PlacementOptions> GetPlacementOptions(const Scenario& scenario) {
   ASSIGN_OR_RETURN(const PlacementPolicy policy, ParsePlacementPolicy(scenario.data.placement));
@@ -241,9 +288,7 @@ absl::StatusOr<PlacementOptions> GetPlacementOptions(const Scenario& scenario) {
 absl::StatusOr<Workload> GenerateWorkload(const Scenario& scenario) {
   Workload workload;
   ASSIGN_OR_RETURN(workload.topology, BuildScenarioTopology(scenario));
-  RETURN_IF_ERROR(workload.topology.SetDiskShare(scenario.archive.disk_share));
   ASSIGN_OR_RETURN(workload.cold_blocks, PlaceColdBlocks(scenario, workload.topology));
-  AssignReadRates(scenario.reads, workload.cold_blocks);
   EstimateCustomerLoad(scenario, workload);
   if (!scenario.topology) AssignDiskSpace(scenario, workload);
   return workload;

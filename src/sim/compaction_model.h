@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "planning/planner.h"
+#include "repair/compaction_policy.h"
+#include "sim/sampled_cluster.h"
+#include "sim/uplink_budget.h"
+
+namespace stripeline {
+
+// Compaction in a timeline. The product's policy chooses and regroups the stripes.
+class CompactionModel {
+ public:
+  // The references must outlive the model.
+  CompactionModel(CompactionPolicy policy, SampledCluster& cluster, UplinkBudget& budget,
+                  uint64_t seed)
+      : policy_(policy), cluster_(cluster), budget_(budget), random_(seed) {}
+
+  // Does what today's budget allows.
+  void Compact(const PlanningContext& context);
+
+  // The length of all new data blocks since the start.
+  double rewritten_bytes() const { return rewritten_bytes_; }
+
+ private:
+  // In the order of their turns.
+  std::vector<SampledStripeId> ListDueStripes() const;
+  void CompactWindow(std::span<const SampledStripeId> ids, const PlanningContext& context);
+  void CompactGroup(std::span<const std::string> block_ids, const PlanningContext& context);
+
+  CompactionPolicy policy_;
+  SampledCluster& cluster_;
+  UplinkBudget& budget_;
+  SeededRandom random_;
+  int last_window_day_ = 0;
+  double rewritten_bytes_ = 0;
+};
+
+}  // namespace stripeline
