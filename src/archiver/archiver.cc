@@ -11,12 +11,14 @@
 #include "archiver/leader.h"
 #include "archiver/process_restart.h"
 #include "client/cluster_view.h"
+#include "client/group_discovery.h"
 #include "client/meta_groups.h"
 #include "maintenance/manifest_backfill.h"
 #include "monitoring/archiver_metrics.h"
 #include "monitoring/status_html.h"
 #include "monitoring/status_page.h"
 #include "net/rpc.h"
+#include "net/rpc_status.h"
 
 namespace stripeline {
 namespace {
@@ -49,6 +51,12 @@ class Archiver {
     watcher_.InvalidateOnRecovery();
     watcher_.Start();
     co_await watcher_.WaitUntilLoaded();
+    while (HasNewGroups()) {
+      absl::Status status = co_await AddPublishedGroups(meta_, context_.config);
+      if (status.ok()) status = co_await groups_.LoadNewGroups();
+      if (!IsRetryable(status)) CO_RETURN_IF_ERROR(status);
+      if (watcher_.is_invalidated()) co_return co_await RestartProcess();
+    }
     manifest_backfill_.Start();
     Spawn(context_.executor, [this]() -> Task<void> {
       co_await manifest_backfill_.WaitUntilIdle(kManifestWaitTimeout);
@@ -59,6 +67,11 @@ class Archiver {
     while (leadership_.state != LeaderElection::State::kDeposed) {
       if (watcher_.is_invalidated()) {
         spdlog::warn("The metadata was recovered; restarting as a standby");
+        co_return co_await RestartProcess();
+      }
+      // Jobs, repair and reclaim keep state for each group, and all resume from the metadata.
+      if (HasNewGroups()) {
+        spdlog::info("The cluster has new metadata groups; restarting as a standby");
         co_return co_await RestartProcess();
       }
       CO_RETURN_IF_ERROR(leadership_.fatal_error);
@@ -77,6 +90,10 @@ class Archiver {
   }
 
  private:
+  bool HasNewGroups() const {
+    return watcher_.view().cluster().group_count() > groups_.group_count();
+  }
+
   template <typename Request, typename Response>
   void RegisterHandler(Task<absl::StatusOr<Response>> (Leader::*handler)(Request)) {
     server_.Register<Request>([this, handler](Request request) -> Task<absl::StatusOr<Response>> {

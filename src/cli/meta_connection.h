@@ -9,7 +9,9 @@ namespace stripeline {
 // A command's connection to `meta`. Call `cluster.Refresh()` before using the view.
 struct MetaConnection {
   explicit MetaConnection(const ClientContext& context)
-      : groups(context.executor, context.tls, context.config), cluster(context.executor, meta) {}
+      : groups(context.executor, context.tls, context.config), cluster(context.executor, meta) {
+    meta.RequireAllGroups();
+  }
 
   MetaGroups groups;
   MetaClient& meta = groups.root();

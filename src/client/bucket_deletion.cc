@@ -25,8 +25,15 @@ Task<ChangeResult> DeleteClosedBucket(MetaGroups& groups,
   proto::CheckBucketEmptyRequest check;
   check.set_bucket(request.bucket());
   check.set_closing_id(request.closing_id());
-  for (ChangeResult& result : co_await groups.CallAll(check)) {
+  SlotCoverage coverage;
+  for (GroupId group = 0; ChangeResult & result : co_await groups.CallAll(check)) {
     if (!IsSuccess(result)) co_return result;
+    coverage.AddAnswer(group++, result->owned_slots());
+  }
+  if (!coverage.IsComplete()) {
+    proto::ObjectChangeResponse conflict;
+    conflict.set_outcome(proto::OBJECT_CONFLICT);
+    co_return conflict;
   }
   co_return co_await groups.root().Call(request);
 }
@@ -51,6 +58,11 @@ Task<ChangeResult> TryDeleteBucket(MetaGroups& groups, proto::DeleteBucketReques
 }  // namespace
 
 Task<ChangeResult> DeleteBucketInAllGroups(MetaGroups& groups, proto::DeleteBucketRequest request) {
+  if (groups.group_count() == 1) {
+    // A root that has other groups answers with a conflict.
+    ChangeResult result = co_await groups.root().Call(request);
+    if (!result.ok() || result->outcome() != proto::OBJECT_CONFLICT) co_return result;
+  }
   co_return co_await RepeatAfterConflicts(groups, request.bucket(),
                                           [&] { return TryDeleteBucket(groups, request); });
 }

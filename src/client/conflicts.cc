@@ -37,10 +37,9 @@ Task<absl::Status> EndConflict(MetaGroups& groups, const std::string& bucket,
   co_return co_await ReopenBucket(groups, bucket, conflict.closing_id());
 }
 
-Task<ChangeResult> SendUnderIntent(MetaGroups& groups, proto::CommitWriteRequest& commit,
-                                   const ChangeSender& send) {
+Task<ChangeResult> SendUnderIntent(MetaGroups& groups, GroupId destination,
+                                   proto::CommitWriteRequest& commit, const ChangeSender& send) {
   proto::SourceVersion& source = *commit.mutable_source();
-  const GroupId destination = groups.GetKeyGroup(commit.bucket(), commit.key());
   source.set_intent_id(WriteId::Generate(destination).ToBytes());
   proto::OpenWriteRequest open;
   open.set_write_id(source.intent_id());
@@ -82,14 +81,13 @@ Task<ChangeResult> RepeatAfterConflicts(MetaGroups& groups, const std::string& b
       absl::StrCat("concurrent copies or deletions of bucket=", bucket, " kept conflicting"));
 }
 
-Task<ChangeResult> CommitWriteAcrossGroups(MetaGroups& groups, proto::CommitWriteRequest& commit,
-                                           ChangeSender send) {
-  if (groups.group_count() == 1) return send();
+Task<ChangeResult> CommitWriteInGroup(MetaGroups& groups, GroupId group,
+                                      proto::CommitWriteRequest& commit, ChangeSender send) {
   const proto::SourceVersion& source = commit.source();
-  if (commit.has_source() && groups.GetKeyGroup(source.bucket(), source.key()) !=
-                                 groups.GetKeyGroup(commit.bucket(), commit.key())) {
-    send = [&groups, &commit, send_commit = std::move(send)] {
-      return SendUnderIntent(groups, commit, send_commit);
+  if (commit.has_source()) commit.mutable_source()->clear_intent_id();
+  if (commit.has_source() && groups.GetKeyGroup(source.bucket(), source.key()) != group) {
+    send = [&groups, group, &commit, send_commit = std::move(send)] {
+      return SendUnderIntent(groups, group, commit, send_commit);
     };
   }
   return RepeatAfterConflicts(groups, commit.bucket(), std::move(send));

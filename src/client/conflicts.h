@@ -21,10 +21,10 @@ using ChangeSender = std::function<Task<ChangeResult>()>;
 Task<ChangeResult> RepeatAfterConflicts(MetaGroups& groups, const std::string& bucket,
                                         ChangeSender send);
 
-// As above, for a `send` that commits `commit`. If its source is in another group, each call of
-// `send` runs under an intent on that source, which this sets in `commit`. After
+// As above, for a `send` that commits `commit` in `group`. If its source is in another group, each
+// call of `send` runs under an intent on that source, which this sets in `commit`. After
 // OBJECT_SOURCE_CHANGED the write may still be open. Needs the slot map.
-Task<ChangeResult> CommitWriteAcrossGroups(MetaGroups& groups, proto::CommitWriteRequest& commit,
-                                           ChangeSender send);
+Task<ChangeResult> CommitWriteInGroup(MetaGroups& groups, GroupId group,
+                                      proto::CommitWriteRequest& commit, ChangeSender send);
 
 }  // namespace stripeline

@@ -1,10 +1,13 @@
 #include "client/merged_listings.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 #include <deque>
 
 #include "client/meta_groups.h"
+#include "metadata/block_copies.h"
 #include "metadata/limits.h"
 #include "metadata/slots.h"
 
@@ -76,7 +79,15 @@ class ListingMerge {
     }
   }
 
+  // Covers the answers of Run, unless the bucket is absent or no entry was requested.
+  const SlotCoverage& coverage() const { return coverage_; }
+
   Task<absl::StatusOr<Response>> Run() {
+    if (sources_.size() == 1) {
+      CO_ASSIGN_OR_RETURN(response_, co_await groups_.root().Call(sources_[0].request, timeout_));
+      coverage_.AddAnswer(kRootGroup, response_.owned_slots());
+      co_return std::move(response_);
+    }
     do {
       std::vector<Task<absl::Status>> fetches;
       for (Source& source : sources_) {
@@ -140,6 +151,7 @@ class ListingMerge {
                         co_await groups_.group(source.group).Call(source.request, timeout_));
     // Another group that lacks the bucket has yet to learn of it, and so has none of its keys.
     if (source.group == kRootGroup) response_.set_outcome(fetched.outcome());
+    coverage_.AddAnswer(source.group, fetched.owned_slots());
     Response& page = source.pages.emplace_back(std::move(fetched));
     source.has_more = page.truncated();
     Listing::ContinueAfter(page, source.request);
@@ -191,24 +203,65 @@ class ListingMerge {
   const Duration timeout_;
   const uint32_t limit_;
   std::deque<Source> sources_;
+  SlotCoverage coverage_;
   Response response_;
   uint32_t count_ = 0;  // Of the response's entries.
   std::string last_name_;
   std::string last_suffix_;
 };
 
+// Repeats the merge while slots move between its answers.
+template <typename Listing>
+Task<absl::StatusOr<typename Listing::Response>> ListAllSlots(MetaGroups& groups,
+                                                              typename Listing::Request request,
+                                                              Duration timeout) {
+  for (const TimePoint deadline = Clock::now() + timeout;;) {
+    ListingMerge<Listing> merge(groups, request, timeout);
+    CO_ASSIGN_OR_RETURN(auto page, co_await merge.Run());
+    if (page.outcome() != proto::OBJECT_OK || Listing::GetLimit(request) == 0 ||
+        merge.coverage().IsComplete()) {
+      co_return page;
+    }
+    CO_RETURN_IF_ERROR(
+        co_await FindSlotOwners(groups, merge.coverage().ListDoubtfulSlots(), deadline));
+  }
+}
+
+// Only the owner of a moved object's first block knows whether it is archived.
+Task<absl::Status> MarkArchivedObjects(MetaGroups& groups, proto::ListObjectsResponse& page,
+                                       Duration timeout) {
+  absl::flat_hash_map<std::string, bool> is_archived;
+  proto::LookupBlocksRequest request;
+  request.set_follow_forwarding(true);
+  for (const proto::ListedObject& object : page.objects()) {
+    const std::string& block_id = object.foreign_block_id();
+    if (!block_id.empty() && is_archived.emplace(block_id, false).second)
+      request.add_block_ids(block_id);
+  }
+  if (is_archived.empty()) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const auto found, co_await groups.Call(std::move(request), timeout));
+  for (const auto& block : found.blocks()) is_archived[GetOriginalId(block)] = IsStriped(block);
+  for (proto::ListedObject& object : *page.mutable_objects()) {
+    if (is_archived[object.foreign_block_id()]) object.set_archived(true);
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::ListObjectsResponse>> MergeListings(MetaGroups& groups,
                                                                proto::ListObjectsRequest request,
                                                                Duration timeout) {
-  co_return co_await ListingMerge<ObjectListing>(groups, request, timeout).Run();
+  CO_ASSIGN_OR_RETURN(auto page,
+                      co_await ListAllSlots<ObjectListing>(groups, std::move(request), timeout));
+  CO_RETURN_IF_ERROR(co_await MarkArchivedObjects(groups, page, timeout));
+  co_return page;
 }
 
 Task<absl::StatusOr<proto::ListUploadsResponse>> MergeListings(MetaGroups& groups,
                                                                proto::ListUploadsRequest request,
                                                                Duration timeout) {
-  co_return co_await ListingMerge<UploadListing>(groups, request, timeout).Run();
+  return ListAllSlots<UploadListing>(groups, std::move(request), timeout);
 }
 
 }  // namespace stripeline

@@ -2,7 +2,7 @@
 
 // Listings of a bucket, whose keys are spread over the metadata groups. A page is that of one store
 // which holds all keys, but not of one snapshot: it has every change that was acknowledged before
-// the call. It fails unless every group that owns a slot answers.
+// the call. It fails unless the groups' answers cover each slot once.
 
 #include "client/meta_client.h"
 

@@ -64,6 +64,8 @@ bool ShouldRelay(const google::protobuf::Message& request) {
 
 bool NeedsWriter(MetaMethodKind kind) { return !IsReadOnly(kind); }
 
+}  // namespace
+
 // Thread-safe.
 class KnownMark {
  public:
@@ -85,8 +87,6 @@ class KnownMark {
   mutable std::mutex mutex_;
   proto::HistoryMark mark_;
 };
-
-}  // namespace
 
 // Chooses members. Shared with the RPCs that are still running after their call has returned.
 class MetaClient::Router : public std::enable_shared_from_this<Router> {
@@ -382,8 +382,10 @@ MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterCo
 
 proto::HistoryMark MetaClient::known_mark() const { return router_->known_mark()->Get(); }
 
-void MetaClient::ShareKnownMark(const MetaClient& other) {
-  router_->known_mark() = other.router_->known_mark();
+const std::shared_ptr<KnownMark>& MetaClient::shared_mark() const { return router_->known_mark(); }
+
+void MetaClient::set_shared_mark(std::shared_ptr<KnownMark> mark) {
+  router_->known_mark() = std::move(mark);
 }
 
 void MetaClient::ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost) {
@@ -400,6 +402,7 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
   call->request.set_method(request.GetDescriptor()->name());
   call->request.set_group_id(group_);
   call->request.set_group_count(group_count_);
+  call->request.set_needs_all_groups(needs_all_groups_);
   call->request.set_body(request.SerializeAsString());
   if (call->request.ByteSizeLong() > kMaxRpcMessageBytes) {
     co_return absl::InvalidArgumentError(

@@ -18,6 +18,8 @@ namespace stripeline {
 // Long enough to span a failover of the metadata writer.
 inline constexpr Duration kDefaultMetaTimeout = 15s;
 
+class KnownMark;
+
 // Calls one group of the metadata service (proto/meta.proto); client/meta_groups.h chooses it:
 //
 //   CO_ASSIGN_OR_RETURN(proto::LookupObjectResponse found, co_await meta.Call(request));
@@ -77,13 +79,17 @@ class MetaClient {
   }
 
   GroupId group() const { return group_; }
+  // The root then refuses this client if it has published a group that the configuration lacks.
+  void RequireAllGroups() { needs_all_groups_ = true; }
 
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that
   // metadata that has gone back in time freezes deletes (metadata/history.h).
   proto::HistoryMark known_mark() const;
   // Uses one mark with `other`, which may run on another thread, so that the periodic calls of
   // either cover the writes of both. Call it before this client's first call.
-  void ShareKnownMark(const MetaClient& other);
+  void ShareKnownMark(const MetaClient& other) { set_shared_mark(other.shared_mark()); }
+  const std::shared_ptr<KnownMark>& shared_mark() const;
+  void set_shared_mark(std::shared_ptr<KnownMark> mark);
   // Continues from the `mark` of an earlier process. `on_lost` runs when a mark proves to be lost.
   void ResumeFromMark(proto::HistoryMark mark, std::function<void()> on_lost);
 
@@ -92,6 +98,7 @@ class MetaClient {
 
   GroupId group_;
   GroupId group_count_;
+  bool needs_all_groups_ = false;
   std::shared_ptr<Router> router_;
   std::function<void()> on_mark_lost_ = [] {};
 };

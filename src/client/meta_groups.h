@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -8,9 +11,12 @@
 #include "client/group_batches.h"
 #include "client/merged_listings.h"
 #include "client/meta_client.h"
+#include "client/moved_slots.h"
 #include "net/async.h"
 
 namespace stripeline {
+
+class ClusterViewWatcher;
 
 // A method whose group follows from its request. See metadata/method_scope.h.
 template <typename Request>
@@ -30,11 +36,22 @@ class MetaGroups {
   MetaGroups(const MetaGroups&) = delete;
   MetaGroups& operator=(const MetaGroups&) = delete;
 
-  GroupId group_count() const { return static_cast<GroupId>(clients_.size()); }
-  MetaClient& root() { return clients_[kRootGroup]; }
+  // Thread-safe. It grows only in LoadNewGroups.
+  GroupId group_count() const;
+  MetaClient& root() { return clients_.front(); }
   // `group` must be below group_count().
-  MetaClient& group(GroupId group) { return clients_.at(group); }
-  const MetaClient& group(GroupId group) const { return clients_.at(group); }
+  MetaClient& group(GroupId group) {
+    if (group >= clients_.size()) CreateClients(group + 1);
+    return clients_[group];
+  }
+
+  // Adds the groups that the root has published (client/group_discovery.h), also for the objects
+  // that share this one's state. Only one of those may call it.
+  Task<absl::Status> LoadNewGroups(Duration timeout = kDefaultMetaTimeout);
+  // Calls LoadNewGroups whenever the view of `watcher` has more groups.
+  Task<void> FollowNewGroups(ClusterViewWatcher& watcher);
+  // Calls `visit` for each group now, and for each new one before group_count() includes it.
+  void ForEachGroup(std::function<void(GroupId)> visit);
 
   // Returns the owner of a block, copy, stripe, write or attempt, or FailedPrecondition if the
   // configuration lacks that group.
@@ -44,24 +61,39 @@ class MetaGroups {
 
   // Reads the root's slot map, unless it is known or there is one group. Call does so by itself.
   Task<absl::Status> LoadSlotMap(Duration timeout = kDefaultMetaTimeout);
-  // Returns the owner of an object and its uploads. Needs the slot map. Thread-safe.
-  GroupId GetKeyGroup(std::string_view bucket, std::string_view key) const;
-  // Returns the number of slots of each group. Needs the slot map.
+  // Returns a slot map that `group` has read after this call began, and takes over what that group
+  // knows best: all if it is the root. Concurrent calls share requests.
+  Task<absl::StatusOr<std::shared_ptr<const proto::SlotMap>>> ReloadSlotMap(
+      GroupId group, Duration timeout = kDefaultMetaTimeout);
+  // Return the last known owner of a slot, or of an object and its uploads. It may answer
+  // OBJECT_MOVED. These need the slot map, and are thread-safe.
+  GroupId GetSlotOwner(SlotIndex slot) const;
+  GroupId GetKeyGroup(std::string_view bucket, std::string_view key) const {
+    return group_count() == 1 ? kRootGroup : GetSlotOwner(GetKeySlot(bucket, key));
+  }
+  // Returns the number of slots of each of kMaxGroupCount groups. Needs the slot map.
   std::vector<uint32_t> CountSlots() const;
 
-  // Uses one slot map and, as MetaClient::ShareKnownMark, one mark of each group with `other`.
+  // Uses one list of groups, one slot map and, as MetaClient::ShareKnownMark, one mark of each
+  // group with `other`. Call it before any other method.
   void ShareState(const MetaGroups& other);
 
-  // As MetaClient::Call on a single group that holds everything: it merges listings, and ends
-  // conflicts (client/conflicts.h). The parts of a batch run concurrently, and the response is in
-  // request order. If one part fails, so does the call, although other parts may have taken effect.
+  // As MetaClient::Call on a single group that holds everything: it merges listings, follows moved
+  // slots, and ends conflicts (client/conflicts.h). The parts of a batch run concurrently, and the
+  // response is in request order. If one part fails, so does the call, although other parts may
+  // have taken effect.
   template <RoutedRequest Request>
   Task<absl::StatusOr<MetaResponseOf<Request>>> Call(Request request,
                                                      Duration timeout = kDefaultMetaTimeout) {
-    if constexpr (!RootRequest<Request>) {
-      if (group_count() > 1) return CallOwners(std::move(request), timeout);
+    if constexpr (KeyRequest<Request> || BucketWideRequest<Request>) {
+      // Even the only known group may have given slots away.
+      return CallNameOwners(std::move(request), timeout);
+    } else {
+      if constexpr (!RootRequest<Request>) {
+        if (group_count() > 1) return CallIdOwners(std::move(request), timeout);
+      }
+      return root().Call(std::move(request), timeout);
     }
-    return root().Call(std::move(request), timeout);
   }
 
   // Returns one part for each group that owns an item of `request`, for a caller whose other parts
@@ -77,8 +109,8 @@ class MetaGroups {
   Task<std::vector<absl::StatusOr<MetaResponseOf<Request>>>> CallAll(
       const Request& request, Duration timeout = kDefaultMetaTimeout) {
     std::vector<Task<absl::StatusOr<MetaResponseOf<Request>>>> calls;
-    calls.reserve(clients_.size());
-    for (MetaClient& client : clients_) calls.push_back(client.Call(request, timeout));
+    for (GroupId id = 0; id < group_count(); ++id)
+      calls.push_back(group(id).Call(request, timeout));
     return WhenAll(std::move(calls));
   }
 
@@ -87,48 +119,77 @@ class MetaGroups {
     requires(!RoutedRequest<Request>)
   Task<absl::Status> VisitPages(Request request, Visitor visit,
                                 Duration timeout = kDefaultMetaTimeout) {
-    for (MetaClient& client : clients_) {
-      CO_RETURN_IF_ERROR(co_await client.VisitPages(request, std::ref(visit), timeout));
+    for (GroupId id = 0; id < group_count(); ++id) {
+      CO_RETURN_IF_ERROR(co_await group(id).VisitPages(request, std::ref(visit), timeout));
     }
     co_return absl::OkStatus();
   }
 
  private:
-  struct SlotMap;
+  struct SharedState;
+
+  // The latest slot map that this object has read from one group.
+  struct LoadedMap {
+    std::shared_ptr<const proto::SlotMap> map;
+    uint64_t request_number = 0;  // Of `map`.
+    uint64_t request_count = 0;
+    bool is_pending = false;
+    Condition answered;
+  };
+
+  void CreateClients(GroupId group_count);
+  bool IsSlotMapLoaded() const;
 
   template <typename Request>
-  Task<absl::StatusOr<MetaResponseOf<Request>>> CallOwners(Request request, Duration timeout) {
+  Task<absl::StatusOr<MetaResponseOf<Request>>> CallIdOwners(Request request, Duration timeout) {
     if constexpr (IdBatchRequest<Request>) {
       CO_ASSIGN_OR_RETURN(auto parts, SplitByGroup(std::move(request)));
       std::vector<Task<absl::StatusOr<MetaResponseOf<Request>>>> calls;
       calls.reserve(parts.size());
       for (const auto& part : parts) calls.push_back(group(part.group).Call(part.request, timeout));
       co_return JoinBatch(parts, co_await WhenAll(std::move(calls)));
-    } else if constexpr (IdRequest<Request>) {
+    } else {
       CO_ASSIGN_OR_RETURN(const GroupId owner, FindIdGroup(GetRoutingId(request)));
       co_return co_await group(owner).Call(std::move(request), timeout);
-    } else if constexpr (std::same_as<Request, proto::DeleteBucketRequest>) {
+    }
+  }
+
+  template <typename Request>
+  Task<absl::StatusOr<MetaResponseOf<Request>>> CallNameOwners(Request request, Duration timeout) {
+    if (!IsSlotMapLoaded()) CO_RETURN_IF_ERROR(co_await LoadSlotMap(timeout));
+    if constexpr (std::same_as<Request, proto::DeleteBucketRequest>) {
       co_return co_await DeleteBucketInAllGroups(*this, std::move(request));
+    } else if constexpr (BucketWideRequest<Request>) {
+      co_return co_await MergeListings(*this, std::move(request), timeout);
+    } else if constexpr (std::same_as<Request, proto::DeleteObjectsRequest>) {
+      co_return co_await DeleteAtKeyOwners(*this, std::move(request), timeout);
+    } else if constexpr (std::same_as<Request, proto::CommitWriteRequest>) {
+      co_return co_await CommitAtKeyOwner(
+          *this, request, [&](GroupId owner) { return group(owner).Call(request, timeout); });
     } else {
-      CO_RETURN_IF_ERROR(co_await LoadSlotMap(timeout));
-      if constexpr (BucketWideRequest<Request>) {
-        co_return co_await MergeListings(*this, std::move(request), timeout);
-      } else {
-        MetaClient& owner = group(GetKeyGroup(request.bucket(), GetRoutingKey(request)));
-        const auto send = [&] { return owner.Call(request, timeout); };
-        if constexpr (std::same_as<Request, proto::CommitWriteRequest>) {
-          co_return co_await CommitWriteAcrossGroups(*this, request, send);
-        } else if constexpr (std::same_as<MetaResponseOf<Request>, proto::ObjectChangeResponse>) {
-          co_return co_await RepeatAfterConflicts(*this, request.bucket(), send);
+      for (const TimePoint deadline = Clock::now() + timeout;;) {
+        const auto send = [&] {
+          return group(GetKeyGroup(request.bucket(), request.key())).Call(request, timeout);
+        };
+        absl::StatusOr<MetaResponseOf<Request>> response;
+        if constexpr (std::same_as<MetaResponseOf<Request>, proto::ObjectChangeResponse>) {
+          response = co_await RepeatAfterConflicts(*this, request.bucket(), send);
         } else {
-          co_return co_await owner.Call(std::move(request), timeout);
+          response = co_await send();
         }
+        if (!IsMoved(response)) co_return response;
+        std::vector<SlotIndex> slots(1, GetKeySlot(request.bucket(), request.key()));
+        CO_RETURN_IF_ERROR(co_await FindSlotOwners(*this, std::move(slots), deadline));
       }
     }
   }
 
-  std::vector<MetaClient> clients_;
-  std::shared_ptr<SlotMap> slot_map_;
+  const Executor executor_;
+  const TlsContext tls_;
+  std::shared_ptr<SharedState> state_;
+  std::deque<MetaClient> clients_;  // Those of new groups are created at their first use.
+  std::map<GroupId, LoadedMap> loaded_maps_;
+  std::vector<std::function<void(GroupId)>> group_visitors_;
 };
 
 }  // namespace stripeline

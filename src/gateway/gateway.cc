@@ -136,6 +136,7 @@ Task<absl::Status> RunGateway(RoleContext& context) {
                          .metrics = GatewayMetrics(context.metrics)};
   SetTimeSlice(kReadPathTimeSlice);
   co_await shared.cluster.Start(context.config.nodes.size());
+  Spawn(context.executor, shared.meta.FollowNewGroups(shared.cluster.watcher()));
   for (absl::Status status; !(status = co_await ProbeMeta(shared.meta)).ok();) {
     spdlog::warn("cannot serve yet: {}", ToStd(status.message()));
     co_await Sleep(kMetaProbeInterval);

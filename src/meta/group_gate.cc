@@ -51,11 +51,14 @@ absl::Status GroupGate::CheckAddressee(const proto::MetaRequest& request) const 
         "a request for metadata group %d has reached group %d; deploy one configuration everywhere",
         request.group_id(), options_.group));
   }
-  // Its listings would lack objects.
-  if (std::max(request.group_count(), 1U) < required_group_count_) {
+  // Its listings would lack objects. Servers learn the published groups by themselves.
+  const GroupId client_count = std::max(request.group_count(), 1U);
+  const GroupId cluster_count = std::max(required_group_count_, published_group_count_);
+  if (client_count < cluster_count &&
+      (request.needs_all_groups() || published_group_count_ < cluster_count)) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the cluster has %d metadata groups, but the client's configuration has %d",
-                        required_group_count_, std::max(request.group_count(), 1U)));
+                        cluster_count, client_count));
   }
   return store_status_;
 }
@@ -162,6 +165,7 @@ Task<void> GroupGate::RunForever() {
       store_status_ = metadata::CheckStoreGroup(state, options_.group, options_.group_count);
       const std::vector<GroupId> groups = metadata::ListDataGroups(state);
       required_group_count_ = groups.empty() ? 1 : groups.back() + 1;
+      published_group_count_ = metadata::ReadClusterStatus(*snapshot).group_count();
       should_initialize = is_partitioned() && !root_link_ && store_status_.ok() &&
                           metadata::MayInitializeGroups(state);
     }

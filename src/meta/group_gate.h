@@ -55,8 +55,9 @@ class GroupGate {
   const WriterQueryFunction query_writer_;
   std::optional<RootLink> root_link_;
   metalog::CallCoalescer<absl::Status> writer_calls_{[this] { return AskWriterToCatchUp(); }};
-  absl::Status store_status_;         // Whether the store fits the configuration.
-  GroupId required_group_count_ = 1;  // Of a client.
+  absl::Status store_status_;          // Whether the store fits the configuration.
+  GroupId required_group_count_ = 1;   // Of a client.
+  GroupId published_group_count_ = 0;  // Of the root's GroupDirectory.
   std::weak_ptr<const KeyValueReader> checked_snapshot_;
   absl::Status snapshot_status_;  // Whether `checked_snapshot_` may be served.
 };

@@ -10,6 +10,7 @@ const HeartbeatResponder::CachedNode* HeartbeatResponder::FindNode(const ReadSna
   if (snapshot_.lock() != snapshot) {
     snapshot_ = snapshot;
     cluster_ = state.GetOrDefault<proto::ClusterRecord>(metadata::kClusterKey);
+    response_.set_group_count(cluster_.group_count());
     *response_.mutable_archiver() = state.GetOrDefault<proto::LeaseRecord>(metadata::kLeaseKey);
   }
   const auto entry = nodes_.find(node_id);

@@ -54,6 +54,7 @@ absl::Status AuthorizeNodeRequest(const KeyValueReader& store, const std::string
   }
   // MetaClient probes a member with this query.
   if (IsMethod<proto::GetLeaseRequest>(request)) return absl::OkStatus();
+  if (IsMethod<proto::GetGroupDirectoryRequest>(request)) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrCat(request.method(), ": the certificate of ", node_name,
                    " permits only that node's registration, heartbeats and reconciliation"));

@@ -180,7 +180,7 @@ absl::StatusOr<proto::SlotMap> GetSlotMap(const Reader& state,
 }
 
 absl::StatusOr<proto::GroupStatus> GetGroupStatus(const Reader& state,
-                                                  const proto::GetGroupStatusRequest& /*request*/) {
+                                                  const proto::GetGroupStatusRequest& request) {
   proto::GroupStatus status;
   status.set_group_id(state.GetOrDefault<proto::GroupMembership>(kMembershipKey).group_id());
   status.set_store_id(
@@ -190,6 +190,10 @@ absl::StatusOr<proto::GroupStatus> GetGroupStatus(const Reader& state,
   status.set_deletes_frozen(state.AreDeletesFrozen());
   for (auto& group : state.List<proto::GroupRecord>(MakeKey(Table::kGroup))) {
     *status.add_groups() = std::move(group);
+  }
+  if (!request.with_unreconciled_nodes()) return status;
+  for (const auto& node : state.List<proto::NodeRecord>(MakeKey(Table::kNode))) {
+    if (!node.reconciled()) status.add_unreconciled_node_ids(node.node_id());
   }
   return status;
 }

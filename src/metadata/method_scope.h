@@ -28,7 +28,8 @@ concept RootRequest =
           proto::PutAccessKeyRequest, proto::ListAccessKeysRequest, proto::ConfirmPolicyRequest,
           proto::AcquireLeaseRequest, proto::ReleaseLeaseRequest, proto::GetLeaseRequest,
           proto::PutJobRequest, proto::DeleteJobRequest, proto::ListJobsRequest,
-          proto::SetShareOverridesRequest, proto::NodeHeartbeatRequest, proto::GetNodeTableRequest>;
+          proto::SetShareOverridesRequest, proto::NodeHeartbeatRequest, proto::GetNodeTableRequest,
+          proto::GetGroupDirectoryRequest, proto::PublishGroupsRequest>;
 
 // Answered by the group that owns the slot of `bucket` and GetRoutingKey.
 template <typename Request>

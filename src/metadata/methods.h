@@ -80,6 +80,8 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(SetMaintenance,    MetaAck,                  kRecorded)    \
   X(ConfirmManifests,  MetaAck,                  kTransaction) \
   X(GetSlotMap,        SlotMap,                  kQuery)       \
+  X(GetGroupDirectory, GroupDirectory,           kQuery)       \
+  X(PublishGroups,     MetaAck,                  kRecorded)    \
   X(GetGroupStatus,    GroupStatus,              kQuery)       \
   X(SyncGroup,         SyncGroupResponse,        kTransaction) \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \

@@ -138,6 +138,12 @@ Task<absl::Status> NodeAgent::SendHeartbeat() {
   if (std::exchange(reconcile_request_count_, request_count) != request_count) {
     reconciler_.Schedule(kRequestedReconcileDelay);
   }
+  // Before the node can count as reconciled. After an error, the next heartbeat tries again.
+  if (response.group_count() > groups_.group_count()) {
+    (co_await groups_.LoadNewGroups(kHeartbeatTimeout)).IgnoreError();
+    reconciler_.Schedule(0s);
+    is_heartbeat_due_.Set();
+  }
   const proto::LeaseRecord& leader = response.archiver();
   context_.latest_epoch = leader.epoch();
   if (leader.epoch() == archiver_epoch_ || leader.host().empty()) co_return absl::OkStatus();

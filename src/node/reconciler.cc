@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <span>
+#include <ranges>
 #include <utility>
 
 #include "metadata/disk_state.h"
@@ -27,9 +27,10 @@ bool Reconciler::Group::HasCompared(const IndexedDisk& disk) const {
 Reconciler::Reconciler(NodeContext& context, MetaGroups& meta, DiskManager& disks,
                        Callbacks callbacks)
     : context_(context), disks_(disks), callbacks_(std::move(callbacks)) {
-  for (GroupId id = 0; id < meta.group_count(); ++id) {
+  meta.ForEachGroup([this, &meta](GroupId id) {
     groups_.push_back({.id = id, .meta = &meta.group(id)});
-  }
+    if (id != kRootGroup) Spawn(context_.executors.customer, ReconcileGroupForever(groups_.back()));
+  });
 }
 
 void Reconciler::Schedule(Duration delay) {
@@ -78,9 +79,6 @@ void Reconciler::HandleFailure(const absl::Status& status, Duration retry_delay)
 }
 
 Task<void> Reconciler::RunForever() {
-  const std::span other_groups = std::span(groups_).subspan(1);
-  for (Group& group : other_groups)
-    Spawn(context_.executors.customer, ReconcileGroupForever(group));
   while (true) {
     while (Clock::now() < next_listing_time_) co_await scheduled_.WaitUntil(next_listing_time_);
     co_await disks_.WaitUntilOpen(kDiskOpenTimeout);
@@ -92,7 +90,7 @@ Task<void> Reconciler::RunForever() {
       continue;
     }
     const auto inventory = std::make_shared<const FileInventory>(*std::move(listed));
-    for (Group& group : other_groups) group.next_inventory = inventory;
+    for (Group& group : groups_ | std::views::drop(1)) group.next_inventory = inventory;
     listed_.NotifyAll();
     // The other groups cannot answer a node without the root, so they lose nothing by this wait.
     const absl::Status status = co_await RunPass(groups_.front(), inventory);

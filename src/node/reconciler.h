@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -54,7 +55,7 @@ class Reconciler {
   NodeContext& context_;
   DiskManager& disks_;
   const Callbacks callbacks_;
-  std::vector<Group> groups_;
+  std::deque<Group> groups_;
   uint64_t reconciled_incarnation_ = 0;
   TimePoint next_listing_time_ = TimePoint::max();
   Condition scheduled_;

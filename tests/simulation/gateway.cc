@@ -26,6 +26,7 @@ Task<void> Gateway::Run() {
                                   .metrics = gateway::GatewayMetrics(metrics)};
   while (!(co_await shared.meta.LoadSlotMap()).ok()) co_await Sleep(100ms);
   co_await shared.cluster.Start(world_.config.nodes.size());
+  Spawn(shared.main_executor, shared.meta.FollowNewGroups(shared.cluster.watcher()));
   gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);
   backend_ = &backend;

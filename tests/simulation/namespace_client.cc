@@ -39,11 +39,11 @@ Task<absl::Status> WriteObject(World& world, MetaGroups& meta, bool is_copy) {
     commit.mutable_source()->set_version(source.version());
   }
   // A packed write waits for its append under the intent.
-  const auto send = [&]() -> Task<ChangeResult> {
+  const auto send = [&](GroupId group) -> Task<ChangeResult> {
     co_await Sleep(world.timeline.DrawDuration({}, is_copy ? 150ms : 1ms));
-    co_return co_await meta.group(meta.GetKeyGroup(commit.bucket(), commit.key())).Call(commit);
+    co_return co_await meta.group(group).Call(commit);
   };
-  co_return (co_await CommitWriteAcrossGroups(meta, commit, send)).status();
+  co_return (co_await CommitAtKeyOwner(meta, commit, send)).status();
 }
 
 // With `deletes_keys`, it then empties, deletes and creates the bucket.

@@ -40,11 +40,13 @@ class Backend {
   BlockingPool& compute_pool() { return shared_.compute_pool; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
   LocationCache& location_cache() { return shared_.location_cache; }
+  ForeignBlockCache& foreign_block_cache() { return shared_.foreign_block_cache; }
   DecodeLimiter& decode_limiter() { return shared_.decode_limiter; }
   InFlightLimiter& read_ahead_limiter() { return shared_.read_ahead_limiter; }
   InFlightLimiter& hedge_limiter() { return shared_.hedge_limiter; }
 
-  // As meta().Call(request), but it may share an RPC with other lookups of the process.
+  // As meta().Call(request), but it may share an RPC with other lookups of the process, and it
+  // asks the owner of a moved object's blocks.
   Task<absl::StatusOr<proto::LookupObjectResponse>> LookUpObject(
       proto::LookupObjectRequest request);
 
@@ -59,6 +61,7 @@ class Backend {
   const size_t worker_index_;
   const Executor executor_;
   MetaGroups meta_;
+  ForeignBlockResolver foreign_blocks_{executor_, meta_, shared_.foreign_block_cache};
   CopyReader copy_reader_{shared_, worker_index_};
   Semaphore transfer_budget_;
   Semaphore decode_budget_;

@@ -140,13 +140,7 @@ void BlockWriter::DropUnusedCopies() {
 
 Task<absl::Status> BlockWriter::CopyAbandonedPrefix(BlockAppender& appender, bool is_whole_block) {
   if (appender.synced().length() >= abandoned_.length()) co_return absl::OkStatus();
-  const auto location = std::make_shared<BlockLocation>();
-  location->is_committed = false;
-  location->block.set_block_id(abandoned_.block_id());
-  location->block.set_length(abandoned_.length());
-  for (const proto::SyncedCopy& copy : abandoned_.copies()) {
-    SetBlockCopy(location->block, copy, proto::COPY_LIVE);
-  }
+  const std::shared_ptr<BlockLocation> location = LocateUncommittedBlock(abandoned_);
   for (uint64_t offset = 0; offset < abandoned_.length(); offset += kSliceBytes) {
     absl::StatusOr<ByteBuffer> bytes = co_await ReadSlice(
         backend_, location, offset, std::min(kSliceBytes, abandoned_.length() - offset));

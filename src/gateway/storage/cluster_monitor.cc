@@ -11,6 +11,7 @@ namespace {
 // When a whole cluster starts, the first writes should not all go to the nodes that came up first.
 constexpr Duration kNodeStartTimeout = 3s;
 constexpr Duration kNodeStartPollInterval = 50ms;
+constexpr Duration kMaxViewAge = 1s;  // Over two polls.
 
 }  // namespace
 
@@ -47,7 +48,10 @@ Task<absl::StatusOr<bool>> ClusterMonitor::AreDeletesFrozen() {
   return RunOnExecutor(executor_, FetchDeleteFreeze());
 }
 
+bool ClusterMonitor::IsStale() const { return Clock::now() - view_time_.load() > kMaxViewAge; }
+
 void ClusterMonitor::PublishState() {
+  view_time_ = watcher_.view_time();
   const std::shared_ptr<const ClusterSnapshot> snapshot = watcher_.GetSnapshot();
   if (std::exchange(published_snapshot_, snapshot) == snapshot) return;
   const auto state = std::make_shared<const ClusterState>(snapshot);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <vector>
@@ -28,6 +29,8 @@ class ClusterMonitor {
   // valid until the caller suspends.
   const ClusterState& GetState(size_t worker_index) const { return *workers_[worker_index].state; }
 
+  // For any loop. Returns whether the state may lack a failure that the root would have noticed.
+  bool IsStale() const;
   // For any loop. After success, the caller's state is newer than the call.
   Task<absl::Status> Refresh();
   // For any loop. Refreshes the view first.
@@ -48,6 +51,7 @@ class ClusterMonitor {
   ClusterViewWatcher watcher_;
   std::shared_ptr<const ClusterSnapshot> published_snapshot_;
   std::vector<Worker> workers_;
+  std::atomic<TimePoint> view_time_;
 };
 
 }  // namespace stripeline::gateway

@@ -16,18 +16,18 @@ constexpr Duration kDownProbeInterval = 100ms;
 }  // namespace
 
 GroupMonitor::GroupMonitor(Executor executor, MetaGroups& meta, const ClusterViewWatcher& watcher)
-    : executor_(std::move(executor)), meta_(meta), watcher_(watcher), groups_(meta.group_count()) {}
+    : executor_(std::move(executor)), meta_(meta), watcher_(watcher), groups_(kMaxGroupCount) {}
 
 void GroupMonitor::Start() {
   answer_time_ = Clock::now();
-  for (GroupId group = 0; group < groups_.size(); ++group) Spawn(executor_, MonitorGroup(group));
+  meta_.ForEachGroup([this](GroupId group) { Spawn(executor_, MonitorGroup(group)); });
 }
 
 absl::StatusOr<GroupMonitor::Ticket> GroupMonitor::AdmitRequest(std::optional<GroupId> group) {
   std::atomic<int>& count = group ? groups_[*group].request_count : cross_group_request_count_;
   Ticket ticket(&count);
   if (++count <= kMaxWaitingRequestCount) return ticket;
-  const GroupId end = group ? *group + 1 : groups_.size();
+  const GroupId end = group ? *group + 1 : meta_.group_count();
   for (GroupId needed = group.value_or(0); needed < end; ++needed) {
     if (IsDown(needed)) {
       return absl::UnavailableError(absl::StrCat("metadata group=", needed, " does not answer"));
@@ -38,10 +38,10 @@ absl::StatusOr<GroupMonitor::Ticket> GroupMonitor::AdmitRequest(std::optional<Gr
 
 // An idle gateway with a current cluster view sends no probes.
 Task<void> GroupMonitor::MonitorGroup(GroupId group) {
-  const bool has_other_groups = groups_.size() > 1;
   Group& state = groups_[group];
   while (true) {
     co_await Sleep(state.is_down ? kDownProbeInterval : kProbeInterval);
+    const bool has_other_groups = meta_.group_count() > 1;
     answer_time_ = std::max(answer_time_, watcher_.view_time());
     // Queries can succeed without a writer, so a late cluster view is not yet a failure.
     const bool is_view_late = Clock::now() - watcher_.view_time() >= kProbeInterval;
@@ -56,6 +56,9 @@ Task<void> GroupMonitor::MonitorGroup(GroupId group) {
       spdlog::info("metadata group={} answers again", group);
     } else {
       spdlog::warn("metadata group={} is down: {}", group, ToStd(lease.status().message()));
+      // It cannot tell of the slots that it has given away.
+      if (group != kRootGroup)
+        (co_await meta_.ReloadSlotMap(kRootGroup, kProbeTimeout)).IgnoreError();
     }
   }
 }

@@ -119,8 +119,8 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const
     CO_ASSIGN_OR_RETURN(rewrite_lock, co_await write_->FillCommit(commit_));
   }
   if (remainder_.bytes.empty()) co_return co_await backend_.meta().Call(commit_);
-  co_return co_await CommitWriteAcrossGroups(backend_.meta(), commit_,
-                                             [&] { return PackRemainder(md5); });
+  co_return co_await CommitAtKeyOwner(backend_.meta(), commit_,
+                                      [&](GroupId group) { return PackRemainder(group, md5); });
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
@@ -147,14 +147,14 @@ void ObjectWriter::StartBlock() {
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
-    const std::string& md5) {
+    GroupId group, const std::string& md5) {
   FrameHeader header{.bucket = commit_.bucket(),
                      .key = commit_.key(),
                      .part_number = commit_.part_number(),
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.packer().Write(group_, commit_, std::move(header), remainder_.bytes);
+  return backend_.packer().Write(group, commit_, std::move(header), remainder_.bytes);
 }
 
 }  // namespace stripeline::gateway

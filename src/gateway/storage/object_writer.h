@@ -54,11 +54,12 @@ class ObjectWriter {
   uint64_t GetPlacementSeed() const;
   void StartBlock();
   Task<absl::StatusOr<proto::ObjectChangeResponse>> SendCommit(const std::string& md5);
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> PackRemainder(const std::string& md5);
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> PackRemainder(GroupId group,
+                                                                  const std::string& md5);
 
   Backend& backend_;
   proto::CommitWriteRequest commit_;
-  const GroupId group_;  // The key's, which also owns the blocks.
+  const GroupId group_;  // The key's at the start, which owns the dedicated blocks.
   std::optional<uint64_t> size_;
   const uint64_t counted_bytes_;  // In SharedResources::uploading_bytes.
   BlockSizes sizes_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/storage/slice_reader.h"
+
 namespace stripeline::gateway {
 namespace {
 
@@ -30,10 +32,30 @@ void OpenWrite::StartBlock(OpenedBlock opened, uint64_t length) {
 Task<absl::StatusOr<Semaphore::Permit>> OpenWrite::FillCommit(proto::CommitWriteRequest& commit) {
   for (const auto& block : blocks_) CO_RETURN_IF_ERROR(co_await block->Finish());
   Semaphore::Permit lock = co_await rewrite_lock_.Acquire();
+  if (write_id_.GetOwnerGroup() != kRootGroup) CO_RETURN_IF_ERROR(co_await VerifyHolders());
   commit.set_write_id(write_id_.ToBytes());
   commit.clear_blocks();
   for (const auto& block : blocks_) *commit.add_blocks() = block->finished_block();
   co_return lock;
+}
+
+// A group that cannot reach the root takes any holder for alive. So the gateway reads a byte of the
+// blocks of which its own view does not show a live copy, or of all if that view is stale too.
+Task<absl::Status> OpenWrite::VerifyHolders() {
+  if (Clock::now() - start_time_ < kRepairInterval) co_return absl::OkStatus();
+  const bool is_stale = backend_.cluster_monitor().IsStale();
+  std::vector<Task<absl::StatusOr<ByteBuffer>>> reads;
+  for (const auto& writer : blocks_) {
+    const proto::WrittenBlock& block = writer->finished_block();
+    if (!is_stale && HasAvailableCopy(block)) continue;
+    reads.push_back(ReadSlice(backend_, LocateUncommittedBlock(block), 0, 1));
+  }
+  for (const auto& bytes : co_await WhenAll(std::move(reads))) {
+    if (bytes.ok()) continue;
+    co_return absl::UnavailableError(
+        absl::StrCat("no holder of a written block answers: ", bytes.status().message()));
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> OpenWrite::WaitForAvailableCopies() {

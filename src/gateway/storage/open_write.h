@@ -42,11 +42,13 @@ class OpenWrite {
  private:
   static Task<void> RenewUntilClosed(std::shared_ptr<OpenWrite> self);
   static Task<void> RepairUntilClosed(std::shared_ptr<OpenWrite> self);
+  Task<absl::Status> VerifyHolders();
   Task<absl::Status> WaitForAvailableCopies();
   bool HasAvailableCopy(const proto::WrittenBlock& block) const;
 
   Backend& backend_;
   const WriteId write_id_;
+  const TimePoint start_time_ = Clock::now();
   std::vector<std::shared_ptr<BlockWriter>> blocks_;
   const std::shared_ptr<absl::Status> status_ = std::make_shared<absl::Status>();
   Semaphore rewrite_lock_{1};

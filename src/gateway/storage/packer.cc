@@ -86,10 +86,10 @@ struct Packer::Batch {
 Packer::Packer(SharedResources& shared)
     : backend_(shared, shared.worker_executors.size()),
       max_batch_count_(shared.worker_executors.size()) {
-  for (GroupId group = 0; group < backend_.meta().group_count(); ++group) {
+  shared.meta.ForEachGroup([this](GroupId group) {
     groups_.push_back({.committer = {backend_.executor(), backend_.meta().group(group)},
                        .deferred_write_limit = Semaphore(kMaxDeferredWriteCount)});
-  }
+  });
   shared.packer = this;
   Spawn(backend_.executor(), RemoveIdleQueues());
 }

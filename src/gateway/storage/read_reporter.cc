@@ -22,11 +22,12 @@ void LogFailure(const absl::Status& status) {
 
 ReadReporter::ReadReporter(Executor executor, MetaGroups& meta)
     : executor_(std::move(executor)), meta_(meta) {
-  for (GroupId index = 0; index < meta.group_count(); ++index) {
+  meta.ForEachGroup([this, &meta](GroupId index) {
+    const std::scoped_lock lock(close_mutex_);
     Group& group = groups_.emplace_back(meta.group(index));
     Spawn(executor_, SendReads(group));
     Spawn(executor_, SendBadCopies(group));
-  }
+  });
 }
 
 absl::Status ReadReporter::RecordRead(const proto::BlockRecord& block, uint64_t byte_count) {

@@ -43,8 +43,8 @@ class ReadReporter {
 
   const Executor executor_;
   const MetaGroups& meta_;
-  std::deque<Group> groups_;
-  std::mutex close_mutex_;  // A read that finds `is_closed_` false is in the last flush.
+  std::deque<Group> groups_;  // Other loops, and its growth, need `close_mutex_`.
+  std::mutex close_mutex_;    // A read that finds `is_closed_` false is in the last flush.
   bool is_closed_ = false;
 };
 

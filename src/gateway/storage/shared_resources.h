@@ -9,6 +9,7 @@
 #include "gateway/options.h"
 #include "gateway/storage/cluster_monitor.h"
 #include "gateway/storage/decode_limiter.h"
+#include "gateway/storage/foreign_blocks.h"
 #include "gateway/storage/group_monitor.h"
 #include "gateway/storage/in_flight_limiter.h"
 #include "gateway/storage/location_cache.h"
@@ -44,9 +45,10 @@ struct SharedResources {
   ReplicaChooser replica_chooser{cluster, placement};
   GroupMonitor group_monitor{main_executor, meta, cluster.watcher()};
   ReadReporter reporter{main_executor, meta};
-  std::vector<LookupBatcher> lookup_batchers = std::vector<LookupBatcher>(meta.group_count());
+  std::vector<LookupBatcher> lookup_batchers = std::vector<LookupBatcher>(kMaxGroupCount);
   WritePool write_pool{main_executor, meta};
   LocationCache location_cache;
+  ForeignBlockCache foreign_block_cache;
   ReadCostModel read_costs;
   DecodeLimiter decode_limiter;
   InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};

@@ -10,7 +10,9 @@
 #include "base/saturating.h"
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
+#include "packing/block_origin.h"
 
 namespace stripeline::gateway {
 namespace {
@@ -467,6 +469,8 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
         request.block_id != block().block_id() ||
         std::ranges::count(block().copies(), copy_id, &proto::BlockCopy::copy_id) > 0;
     if (location_->is_speculative || !is_listed) return;
+    if (backend_.foreign_block_cache().EraseIfOlder(GetOriginalId(block()), start_time_ - 1s))
+      return;
     backend_.reporter().RecordBadCopy(MakeCopyLocation(request.node, copy_id), cause);
   }
 
@@ -632,6 +636,17 @@ Task<absl::StatusOr<ByteBuffer>> ReadHalves(Backend& backend,
 }
 
 }  // namespace
+
+std::shared_ptr<BlockLocation> LocateUncommittedBlock(const proto::WrittenBlock& written) {
+  auto location = std::make_shared<BlockLocation>();
+  location->is_committed = false;
+  location->block.set_block_id(written.block_id());
+  location->block.set_length(written.length());
+  for (const proto::SyncedCopy& copy : written.copies()) {
+    SetBlockCopy(location->block, copy, proto::COPY_LIVE);
+  }
+  return location;
+}
 
 Task<absl::StatusOr<ByteBuffer>> ReadSlice(Backend& backend,
                                            std::shared_ptr<BlockLocation> location, uint64_t offset,

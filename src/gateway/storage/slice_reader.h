@@ -21,6 +21,8 @@ struct BlockLocation {
   bool is_speculative = false;
 };
 
+std::shared_ptr<BlockLocation> LocateUncommittedBlock(const proto::WrittenBlock& written);
+
 // Returns exactly the written bytes of a non-empty range of a block, at most kSliceBytes.
 //
 // Reads from the copy that is expected to answer first, or decodes from ten other pieces if that is

@@ -47,7 +47,7 @@ void StartAbort(const Executor& executor, MetaGroups& meta, WriteId write_id) {
 }
 
 WritePool::WritePool(Executor executor, MetaGroups& meta)
-    : executor_(std::move(executor)), meta_(meta), groups_(meta.group_count()) {
+    : executor_(std::move(executor)), meta_(meta), groups_(kMaxGroupCount) {
   Spawn(executor_, AbortUnusedWrites());
 }
 
