@@ -4,8 +4,6 @@ import contextlib
 import os
 import time
 
-import pytest
-
 from support.cluster import Cluster, list_group_voters, wait_until
 from support.meta_groups import generate_keys
 from support.raw_s3 import RawS3Client
@@ -20,10 +18,6 @@ BLOCK_COUNT = 14
 SILENCE_S = 4
 
 
-class UnreadableWriteError(Exception):
-    """The gateway has acknowledged a write of which a block has no running holder."""
-
-
 def list_holders(cluster: Cluster, body: bytes, block_index: int) -> set[str]:
     marker = body[block_index * MIB :][:32]
     holders = set()
@@ -34,7 +28,6 @@ def list_holders(cluster: Cluster, body: bytes, block_index: int) -> set[str]:
     return holders
 
 
-@pytest.mark.xfail(strict=True, raises=UnreadableWriteError, reason="only the root sees heartbeats")
 def test_the_write_is_refused(create_cluster) -> None:
     cluster = create_cluster(
         nodes_per_rack=4,
@@ -56,7 +49,4 @@ def test_the_write_is_refused(create_cluster) -> None:
     cluster.stop(*list_group_voters(0))
     cluster.stop(*holders)
     time.sleep(SILENCE_S)
-    status_code = put.finish_request().status_code
-    if status_code == 200:
-        raise UnreadableWriteError(f"{holders=}")
-    assert status_code == 503
+    assert put.finish_request().status_code == 503
