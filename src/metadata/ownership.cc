@@ -76,7 +76,8 @@ IdChecker::IdChecker(const google::protobuf::Descriptor& type) {
   for (int index = 0; index < type.field_count(); ++index) {
     const FieldDescriptor* field = type.field(index);
     if (IsOwnedIdField(*field)) id_fields_.push_back(field);
-    if (field->message_type() == nullptr) continue;
+    // A message that contains itself, as a BlockOrigin does, is checked at its top level.
+    if (field->message_type() == nullptr || field->message_type() == &type) continue;
     IdChecker checker(*field->message_type());
     if (checker.id_fields_.empty() && checker.nested_fields_.empty()) continue;
     nested_fields_.push_back({.field = field, .checker = std::move(checker)});
