@@ -1,5 +1,6 @@
 // `stripeline key`: creates, lists and revokes S3 access keys.
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
@@ -22,15 +23,14 @@ struct KeyFlags {
   std::string access_key;
   std::string description;
   std::vector<std::string> buckets;
+  std::vector<std::string> permission_names;
   bool is_read_only = false;
 };
 
 nlohmann::json ConvertToJson(const proto::AccessKeyRecord& key) {
-  return {{"access_key", key.access_key()},
-          {"description", key.description()},
-          {"read_only", key.read_only()},
-          {"buckets", key.buckets()},
-          {"revoked", key.revoked()}};
+  return {{"access_key", key.access_key()}, {"description", key.description()},
+          {"read_only", key.read_only()},   {"allow", ListPermissionNames(GetPermissions(key))},
+          {"buckets", key.buckets()},       {"revoked", key.revoked()}};
 }
 
 Task<absl::Status> PutKey(MetaClient& meta, proto::AccessKeyRecord key) {
@@ -46,13 +46,30 @@ Task<absl::StatusOr<AccessKeys>> FetchKeys(ClientContext& context, MetaClient& m
                                      /*ignores_suspension=*/true);
 }
 
+Permissions GetRequestedPermissions(const KeyFlags& flags) {
+  if (flags.is_read_only) return kReadOnlyPermissions;
+  Permissions permissions = flags.permission_names.empty() ? kAllPermissions : 0;
+  for (size_t index = 0; index < kPermissionNames.size(); ++index) {
+    if (absl::c_linear_search(flags.permission_names, kPermissionNames[index])) {
+      permissions |= 1U << index;
+    }
+  }
+  return permissions;
+}
+
+std::string FormatPermissions(const proto::AccessKeyRecord& key) {
+  if (key.revoked()) return "revoked";
+  if (key.permissions() != 0) return absl::StrJoin(ListPermissionNames(key.permissions()), ",");
+  return key.read_only() ? "read-only" : "read-write";
+}
+
 Task<absl::Status> CreateKey(ClientContext& context, const KeyFlags& flags) {
   const Credentials generated = GenerateCredentials();
   proto::AccessKeyRecord key;
   key.set_access_key(generated.access_key);
   key.set_secret_key(generated.secret_key);
   key.set_description(flags.description);
-  key.set_read_only(flags.is_read_only);
+  SetPermissions(key, GetRequestedPermissions(flags));
   for (const std::string& bucket : flags.buckets) {
     CO_RETURN_IF_ERROR(AddContext(gateway::ValidateBucketName(bucket), "--bucket " + bucket));
     key.add_buckets(bucket);
@@ -75,8 +92,7 @@ void PrintKeys(const ClientContext& context, const AccessKeys& keys) {
   for (const auto& [access_key, key] : keys) {
     entries.push_back(ConvertToJson(key));
     if (context.is_json) continue;
-    const char* access = key.read_only() ? "read-only" : "read-write";
-    absl::PrintF("%s  %-10s  %s  %s\n", access_key, key.revoked() ? "revoked" : access,
+    absl::PrintF("%s  %-15s  %s  %s\n", access_key, FormatPermissions(key),
                  key.buckets().empty() ? "all buckets" : absl::StrJoin(key.buckets(), ","),
                  key.description());
   }
@@ -116,7 +132,12 @@ void DefineKey(CLI::App& root) {
   const auto flags = std::make_shared<KeyFlags>();
 
   CLI::App& create = *key.add_subcommand("create", "Create a key and print its secret");
-  create.add_flag("--read-only", flags->is_read_only, "Permit only GET and HEAD");
+  CLI::Option* allow =
+      create
+          .add_option("--allow", flags->permission_names, "Permit only these; the default is all")
+          ->delimiter(',')
+          ->check(CLI::IsMember(ListPermissionNames(kAllPermissions)));
+  create.add_flag("--read-only", flags->is_read_only, "As --allow get,list")->excludes(allow);
   create.add_option("--bucket", flags->buckets, "Permit only this bucket; repeatable");
   create.add_option("--description", flags->description, "Shown by `key list`")
       ->type_name(kTextTypeName);

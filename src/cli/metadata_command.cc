@@ -172,8 +172,9 @@ Task<absl::Status> ConfirmPolicy(ClientContext& context) {
   if (context.is_json) {
     PrintJson({{"policy_suspended", false}});
   } else {
-    std::cout << "The keys of `stripeline key list` and the shares of `stripeline archive status` "
-                 "are in force.\n";
+    std::cout
+        << "The keys of `stripeline key list`, the buckets of `stripeline public list` and the "
+           "shares of `stripeline archive status` are in force.\n";
   }
   co_return absl::OkStatus();
 }

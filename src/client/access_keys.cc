@@ -2,6 +2,25 @@
 
 namespace stripeline {
 
+Permissions GetPermissions(const proto::AccessKeyRecord& key) {
+  if (key.permissions() != 0) return key.permissions();
+  return key.read_only() ? kReadOnlyPermissions : kAllPermissions;
+}
+
+void SetPermissions(proto::AccessKeyRecord& key, Permissions permissions) {
+  key.set_read_only((permissions & (kPutPermission | kDeletePermission)) == 0);
+  const bool is_implied = permissions == kAllPermissions || permissions == kReadOnlyPermissions;
+  key.set_permissions(is_implied ? 0 : permissions);
+}
+
+std::vector<std::string> ListPermissionNames(Permissions permissions) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kPermissionNames.size(); ++index) {
+    if (((permissions >> index) & 1U) != 0) names.emplace_back(kPermissionNames[index]);
+  }
+  return names;
+}
+
 Task<absl::StatusOr<AccessKeys>> FetchAccessKeys(MetaClient& meta, const Credentials& initial,
                                                  std::set<std::string> access_keys,
                                                  bool ignores_suspension, Duration timeout) {

@@ -44,11 +44,11 @@ asio::ip::tcp GetProtocol(int descriptor) {
 // Serves client connections on an event loop with a thread of its own, until the process exits.
 class Worker {
  public:
-  Worker(EventLoop& loop, SharedResources& shared, size_t index, KeyCache& keys,
+  Worker(EventLoop& loop, SharedResources& shared, size_t index, const ServiceResources& resources,
          const TlsContext& https, ConnectionTable& connections)
       : loop_(loop),
         backend_(shared, index),
-        service_(backend_, keys),
+        service_(backend_, resources),
         server_(GetWorkerLimits(shared.options), connections, https,
                 std::bind_front(&S3Service::Handle, &service_)),
         backlog_(loop_.executor(), std::bind_front(&Worker::StartServing, this),
@@ -119,6 +119,11 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   CO_ASSIGN_OR_RETURN(const Credentials credentials, LoadCredentials(context.config));
   CO_ASSIGN_OR_RETURN(const PlacementOptions placement, GetPlacementOptions(context.config));
   CO_ASSIGN_OR_RETURN(const TlsContext https, LoadHttps(context, options));
+  std::unique_ptr<AccessLog> access_log;
+  if (options.access_log_directory) {
+    CO_ASSIGN_OR_RETURN(access_log, AccessLog::Open(*options.access_log_directory /
+                                                    (context.process.name + ".access.log")));
+  }
   // The HTTP timeouts apply instead: the user timeout also ends a client that pauses reading.
   CO_ASSIGN_OR_RETURN(const auto acceptors, Listen(context.executor, context.process.address,
                                                    {.user_timeout = Duration::zero()}));
@@ -144,11 +149,21 @@ Task<absl::Status> RunGateway(RoleContext& context) {
   shared.group_monitor.Start();
   KeyCache keys(shared, credentials);
   Spawn(context.executor, keys.PollForever());
+  BucketCache buckets(shared);
+  Spawn(context.executor, buckets.PollForever());
+  const MetricFactory metrics(context.metrics, "stripeline_gateway_");
+  TrafficMeter traffic(shared, metrics);
+  Spawn(context.executor, traffic.ReportForever());
+  const ServiceResources resources{.keys = keys,
+                                   .buckets = buckets,
+                                   .traffic = traffic,
+                                   .access_log = access_log.get(),
+                                   .domains = options.domains};
   Packer packer(shared);
   ConnectionTable connections(options.http_limits.max_connections);
   std::deque<Worker> workers;
   for (EventLoop& loop : loops) {
-    workers.emplace_back(loop, shared, workers.size(), keys, https, connections);
+    workers.emplace_back(loop, shared, workers.size(), resources, https, connections);
   }
   Spawn(context.executor,
         ExpireUploadsForever(shared.meta, options.upload_expiry, context.config.gateways.size()));
@@ -159,8 +174,16 @@ Task<absl::Status> RunGateway(RoleContext& context) {
     return absl::UnavailableError("has had no answer from the metadata for " +
                                   FormatDuration(silence));
   };
-  context.flush_reports = [&] { return shared.reporter.Close(); };
+  context.flush_reports = [&] {
+    std::vector<Task<void>> flushes;
+    flushes.push_back(shared.reporter.Close());
+    flushes.push_back(traffic.Report());
+    return WhenAll(std::move(flushes));
+  };
+  auto& dropped_lines = metrics.AddGauge("access_log_dropped_lines", "Since the gateway started");
   context.update_metrics = [&] {
+    traffic.Collect();
+    if (access_log) dropped_lines.Set(static_cast<double>(access_log->GetDroppedLineCount()));
     shared.metrics.connections.Set(static_cast<double>(connections.GetConnectionCount()));
   };
   spdlog::info("serving S3: endpoint={}://{} threads={}", https ? "https" : "http",

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "gateway/s3/target.h"
+
 namespace stripeline::gateway {
 namespace {
 
@@ -47,6 +49,16 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("redirect_reads")) options.reads.redirect_reads = value->AsBool();
   if (auto value = table.Find("random_replica_choice")) {
     options.reads.random_replica_choice = value->AsBool();
+  }
+  if (auto value = table.Find("domains")) {
+    options.domains.clear();
+    for (const TomlValue& domain : value->AsArray()) {
+      options.domains.push_back(absl::AsciiStrToLower(domain.AsString()));
+      if (!IsDnsName(options.domains.back())) domain.Fail("expected a DNS name without a port");
+    }
+  }
+  if (auto value = table.Find("access_log_directory")) {
+    options.access_log_directory = config.directory / value->AsString();
   }
   if (table.Find("tls_certificate") || table.Find("tls_private_key")) {
     options.certificate = {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -38,6 +40,11 @@ struct GatewayOptions {
   uint64_t cache_memory_bytes = 256 * kMiB;
   ReadOptions reads;
   Duration upload_expiry = std::chrono::days(7);
+  // A request to BUCKET.DOMAIN names its bucket in the Host header. Lower-case.
+  std::vector<std::string> domains = {"localhost"};
+  // Off because it names every key that is read, and fills 2 GiB. Turn it on to bill or audit by
+  // key or client. See journal/bucket-usage.md.
+  std::optional<std::filesystem::path> access_log_directory;
   // Saves the cost of TLS. By default it is on only for a loopback address, because anyone on the
   // path could read objects and replay requests. Turn it on behind a load balancer that terminates
   // TLS. See journal/safe-defaults.md.

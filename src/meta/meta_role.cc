@@ -13,6 +13,7 @@
 #include "meta/request_forwarder.h"
 #include "meta/request_relay.h"
 #include "meta/response_budget.h"
+#include "meta/usage_metrics.h"
 #include "meta/version_gate.h"
 #include "metadata/root_copy.h"
 #include "metadata/state_machine.h"
@@ -164,6 +165,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   CO_RETURN_IF_ERROR(server.Listen(context.process.address).status());
 
   ExportSpaceMetrics(context, *store);
+  ExportUsageMetrics(context, *store);
   ExportRootLinkMetrics(context, service.groups().root_link());
   context.check_health = [&store, &service] {
     return store->IsReady() && IsClusterTimeSynchronized()

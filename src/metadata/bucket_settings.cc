@@ -11,15 +11,6 @@
 
 namespace stripeline::metadata {
 
-proto::PutBucketSettingRequest MakeFullBlockRequest(const std::string& bucket) {
-  proto::PublicAccessBlock block;
-  block.set_block_public_acls(true);
-  block.set_ignore_public_acls(true);
-  block.set_block_public_policy(true);
-  block.set_restrict_public_buckets(true);
-  return MakeSettingRequest(bucket, block);
-}
-
 void SetBucketSetting(proto::BucketRecord& bucket, const proto::PutBucketSettingRequest& request,
                       const std::string& settings_id) {
   auto& settings = *bucket.mutable_settings();

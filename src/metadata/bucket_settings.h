@@ -27,6 +27,12 @@ std::optional<Setting> FindBucketSetting(const proto::BucketRecord& bucket) {
   return std::nullopt;
 }
 
+// Returns an empty message if the bucket lacks the setting.
+template <typename Setting>
+Setting GetBucketSetting(const proto::BucketRecord& bucket) {
+  return FindBucketSetting<Setting>(bucket).value_or(Setting());
+}
+
 template <typename Setting>
 proto::PutBucketSettingRequest MakeRemovalRequest(const std::string& bucket) {
   proto::PutBucketSettingRequest request;
@@ -42,9 +48,6 @@ proto::PutBucketSettingRequest MakeSettingRequest(const std::string& bucket,
   request.set_value(setting.SerializeAsString());
   return request;
 }
-
-// Returns the request that blocks every kind of public access to `bucket`.
-proto::PutBucketSettingRequest MakeFullBlockRequest(const std::string& bucket);
 
 // Applies `request` to `bucket`, which gets `settings_id`.
 void SetBucketSetting(proto::BucketRecord& bucket, const proto::PutBucketSettingRequest& request,

@@ -10,6 +10,10 @@
 
 namespace stripeline::metadata {
 
+// Metrics name this many buckets, and give the sum of the others a label that is no bucket's name.
+inline constexpr size_t kMaxLabeledBucketCount = 1000;
+inline constexpr const char* kOtherBucketsLabel = "(other)";
+
 // Adds the counters of `addition` to `usage`.
 void AddUsage(proto::BucketUsage& usage, const proto::BucketUsage& addition);
 

@@ -10,6 +10,7 @@
 #include "metadata/disks.h"
 #include "metadata/groups.h"
 #include "metadata/policy.h"
+#include "metadata/public_access.h"
 #include "metadata/recovery.h"
 
 namespace stripeline::metadata {

@@ -16,7 +16,6 @@ namespace stripeline::gateway {
 namespace {
 
 constexpr absl::string_view kUserMetadataPrefix = "x-amz-meta-";
-constexpr absl::string_view kAccountName = "stripeline";
 
 // "aws-chunked" describes the request, not the object.
 std::string RemoveAwsChunked(absl::string_view content_encoding) {
@@ -48,6 +47,7 @@ std::string UnquoteEtagList(absl::string_view list) {
 absl::StatusOr<proto::ObjectAttributes> ParseAttributes(const FieldMap& headers) {
   RETURN_IF_ERROR(ValidateStorageClass(headers));
   proto::ObjectAttributes attributes;
+  attributes.set_is_public(headers.Get(kAclHeader) == kPublicReadAcl);
   for (const absl::string_view name : kStoredHeaders) {
     std::string value = headers.Get(absl::AsciiStrToLower(name));
     if (name == "Content-Encoding") value = RemoveAwsChunked(value);
@@ -133,17 +133,6 @@ absl::string_view GetStorageClass(bool is_archived) {
 
 std::string FormatTimestamp(int64_t unix_ms) {
   return FormatIsoDate(absl::FromUnixMillis(unix_ms));
-}
-
-void AddAccountElement(absl::string_view name, XmlWriter& xml) {
-  xml.Open(name);
-  AddAccountFields(xml);
-  xml.Close();
-}
-
-void AddAccountFields(XmlWriter& xml) {
-  xml.Add("ID", kAccountName);
-  xml.Add("DisplayName", kAccountName);
 }
 
 void LimitLookupToRange(const std::optional<RangeSpec>& range,

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "gateway/http/message.h"
+#include "gateway/s3/acl.h"
 #include "gateway/s3/conditions.h"
 #include "gateway/s3/digest.h"
 #include "gateway/s3/xml_writer.h"
@@ -46,10 +47,6 @@ void AddChecksumSettings(const proto::UploadRecord& upload, XmlWriter& xml);
 Validators GetValidators(const proto::ObjectRecord& object);
 absl::string_view GetStorageClass(bool is_archived);
 std::string FormatTimestamp(int64_t unix_ms);
-
-// Adds the one account that owns everything as the element `name`.
-void AddAccountElement(absl::string_view name, XmlWriter& xml);
-void AddAccountFields(XmlWriter& xml);
 
 // Lets the response omit the extents that are outside `range` or far from its start. ObjectReader
 // looks up those that it needs, so the range that is finally read may differ.

@@ -5,6 +5,7 @@
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/public_access.h"
 #include "gateway/api/request_body.h"
 #include "gateway/api/xml_response.h"
 #include "gateway/s3/error.h"
@@ -51,13 +52,24 @@ Task<absl::Status> ListBuckets(Call& call) {
 Task<absl::Status> CreateBucket(Call& call) {
   CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
   CO_RETURN_IF_ERROR(ValidateCreateBucketDocument(body));
+  const std::string* acl = call.headers.Find(kAclHeader);
+  const bool is_public = acl != nullptr && !IsPrivateAcl(*acl);
+  if (is_public) {
+    CO_RETURN_IF_ERROR(CheckCannedAcl(*acl));
+    CO_RETURN_IF_ERROR(call.CheckPermissions(kAllPermissions));
+    CO_RETURN_IF_ERROR(call.CheckClusterIsUpgraded());
+  }
   CO_RETURN_IF_ERROR(
       (co_await call.CallMeta(call.MakeRequest<proto::CreateBucketRequest>())).status());
+  if (is_public) {
+    CO_RETURN_IF_ERROR(co_await PrepareAcl(call, *acl));
+    CO_RETURN_IF_ERROR(co_await call.StoreSetting(proto::PublicBucketAcl()));
+  }
   co_return co_await call.Send({.headers = {{"Location", "/" + call.target.bucket}}});
 }
 
 Task<absl::Status> HeadBucket(Call& call) {
-  CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+  CO_RETURN_IF_ERROR((co_await call.ReadBucketRecord()).status());
   co_return co_await call.Send({.headers = {{"x-amz-bucket-region", "us-east-1"}}});
 }
 
@@ -68,6 +80,7 @@ Task<absl::Status> DeleteBucket(Call& call) {
     call.LogFailedDeletions(/*count=*/1, response.status());
     co_return response.status();
   }
+  co_await call.UpdateCachedBucket();
   co_return co_await call.Send({.status_code = 204});
 }
 

@@ -1,10 +1,13 @@
 #include "gateway/api/call.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/version.h"
+#include "gateway/s3/cors.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
 #include "gateway/s3/xml_writer.h"
@@ -14,6 +17,11 @@ namespace stripeline::gateway {
 Task<absl::Status> Call::Send(HttpResponse response) {
   status_code = response.status_code;
   response.headers.Set("x-amz-request-id", request_id);
+  if (bucket != nullptr) {
+    for (const auto& [name, value] : MakeCorsHeaders(bucket->cors, exchange.request())) {
+      response.headers.Set(name, value);
+    }
+  }
   return exchange.SendResponse(std::move(response));
 }
 
@@ -55,10 +63,10 @@ absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {
   }
 }
 
-absl::Status Call::CheckBucketAccess(const std::string& bucket) const {
-  if (key->buckets().empty() || absl::c_linear_search(key->buckets(), bucket))
+absl::Status Call::CheckBucketAccess(const std::string& name) const {
+  if (key->buckets().empty() || absl::c_linear_search(key->buckets(), name))
     return absl::OkStatus();
-  return MakeS3Error(kAccessDenied, "the access key does not permit bucket=" + bucket);
+  return MakeS3Error(kAccessDenied, "the access key does not permit bucket=" + name);
 }
 
 absl::Status Call::CheckClientIsConnected() const {
@@ -75,10 +83,52 @@ void Call::LogFailedDeletions(int count, const absl::Status& cause) const {
                std::string(ToS3Error(cause).code));
 }
 
-Task<absl::Status> Call::CheckBucketExists() {
-  CO_ASSIGN_OR_RETURN(const auto found,
+absl::Status Call::CheckPermissions(Permissions required) const {
+  const Permissions missing = required & ~GetPermissions(*key);
+  if (missing == 0) return absl::OkStatus();
+  return MakeS3Error(kAccessDenied, "the access key lacks permissions: " +
+                                        absl::StrJoin(ListPermissionNames(missing), ","));
+}
+
+absl::Status Call::CheckClusterIsUpgraded() const {
+  if (backend.cluster().GetClusterVersion() > kPreviousProtocolVersion) return absl::OkStatus();
+  return MakeS3Error(kNotImplemented,
+                     absl::StrCat("this needs version ", kVersion, " in every process"));
+}
+
+Task<absl::Status> Call::LoadBucket() {
+  if (bucket == nullptr) bucket = buckets.Find(target.bucket);
+  co_return bucket == nullptr ? co_await RefreshBucket() : absl::OkStatus();
+}
+
+Task<absl::Status> Call::RefreshBucket() {
+  CO_ASSIGN_OR_RETURN(bucket, co_await buckets.Fetch(target.bucket));
+  co_return CheckOutcome(bucket == nullptr ? proto::OBJECT_NO_SUCH_BUCKET : proto::OBJECT_OK);
+}
+
+// A failed refresh takes longer than a record stays valid.
+Task<void> Call::UpdateCachedBucket() {
+  if (buckets.Find(target.bucket)) (co_await buckets.Fetch(target.bucket)).IgnoreError();
+}
+
+Task<absl::StatusOr<proto::BucketRecord>> Call::ReadBucketRecord() {
+  CO_ASSIGN_OR_RETURN(auto found,
                       co_await backend.meta().Call(MakeRequest<proto::ListBucketsRequest>()));
-  co_return CheckOutcome(found.buckets().empty() ? proto::OBJECT_NO_SUCH_BUCKET : proto::OBJECT_OK);
+  if (found.buckets().empty()) co_return CheckOutcome(proto::OBJECT_NO_SUCH_BUCKET);
+  co_return std::move(*found.mutable_buckets(0));
+}
+
+Task<absl::Status> Call::ChangeSetting(proto::PutBucketSettingRequest request) {
+  CO_RETURN_IF_ERROR(CheckClusterIsUpgraded());
+  request.set_signer_access_key(key->access_key());
+  const auto response = co_await backend.meta().Call(std::move(request));
+  if (absl::IsInvalidArgument(response.status())) {
+    co_return MakeS3Error(kInvalidRequest, response.status().message());
+  }
+  CO_RETURN_IF_ERROR(response.status());
+  // Also without a cached record: a poll in progress may bring the previous one.
+  (co_await buckets.Fetch(target.bucket)).IgnoreError();
+  co_return CheckOutcome(response->outcome());
 }
 
 absl::StatusOr<uint32_t> Call::GetLimitParameter(absl::string_view name, uint32_t maximum) const {

@@ -6,24 +6,34 @@
 #include <string>
 #include <utility>
 
+#include "client/access_keys.h"
+#include "gateway/api/bucket_cache.h"
 #include "gateway/http/exchange.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/signature.h"
 #include "gateway/s3/target.h"
 #include "gateway/storage/backend.h"
+#include "metadata/bucket_settings.h"
 
 namespace stripeline::gateway {
+
+class FormBody;
 
 // An authenticated S3 request in progress.
 struct Call {
   HttpExchange& exchange;
   Backend& backend;
+  BucketCache& buckets;
   std::string request_id;
   Target target;
   FieldMap headers;  // With those that a presigned URL carries in its query.
   std::shared_ptr<const proto::AccessKeyRecord> key;
   std::optional<SignatureChain> signatures;
-  int status_code = 0;  // Of the response, once it is sent.
+  BucketCache::Pointer bucket;       // The target's, after LoadBucket. It gives the CORS headers.
+  std::shared_ptr<FormBody> form;    // Only of a PostObject.
+  bool needs_public_object = false;  // See gateway/api/public_access.h.
+  bool is_metered = false;           // It counts in the usage of the target's bucket.
+  int status_code = 0;               // Of the response, once it is sent.
 
   Task<absl::Status> Send(HttpResponse response);
 
@@ -53,8 +63,35 @@ struct Call {
     return request;
   }
 
-  // Returns AccessDenied unless `key` permits `bucket`.
-  absl::Status CheckBucketAccess(const std::string& bucket) const;
+  // Returns AccessDenied unless `key` permits the bucket `name`.
+  absl::Status CheckBucketAccess(const std::string& name) const;
+
+  // Returns AccessDenied unless `key` has all of `required`.
+  absl::Status CheckPermissions(Permissions required) const;
+
+  // Returns NotImplemented during a rolling upgrade.
+  absl::Status CheckClusterIsUpgraded() const;
+
+  // These set `bucket` or return NoSuchBucket. The first takes a cached record, which is at most
+  // BucketCache::kMaxAge old, and the second waits for a poll.
+  Task<absl::Status> LoadBucket();
+  Task<absl::Status> RefreshBucket();
+  // Makes a change of the target's bucket visible to this gateway's next request.
+  Task<void> UpdateCachedBucket();
+
+  // Reads the target's bucket from the root, or returns NoSuchBucket.
+  Task<absl::StatusOr<proto::BucketRecord>> ReadBucketRecord();
+
+  // These change a setting of the target's bucket. See metadata/bucket_settings.h.
+  template <typename Setting>
+  Task<absl::Status> StoreSetting(const Setting& setting) {
+    return ChangeSetting(metadata::MakeSettingRequest(target.bucket, setting));
+  }
+  template <typename Setting>
+  Task<absl::Status> RemoveSetting() {
+    return ChangeSetting(metadata::MakeRemovalRequest<Setting>(target.bucket));
+  }
+  Task<absl::Status> ChangeSetting(proto::PutBucketSettingRequest request);
 
   // Returns Cancelled if the client has closed or half-closed its connection.
   absl::Status CheckClientIsConnected() const;
@@ -64,9 +101,6 @@ struct Call {
   void LogDeletion(absl::string_view object_key) const;
   // Logs that the last `count` logged deletions were refused or, after a timeout, are in doubt.
   void LogFailedDeletions(int count, const absl::Status& cause) const;
-
-  // Returns NoSuchBucket unless the target's bucket exists.
-  Task<absl::Status> CheckBucketExists();
 
   // Returns the query parameter `name`, lowered to `maximum`, or `maximum` if it is absent or
   // empty.

@@ -54,7 +54,11 @@ Task<absl::StatusOr<UploadResult>> StoreCopy(Call& call, Upload upload, CopySour
   if (is_onto_itself && !needs_rewrite && !call.headers.Contains("x-amz-storage-class")) {
     co_return MakeS3Error(kInvalidRequest, "a copy of an object onto itself must change something");
   }
-  if (keeps_attributes) upload.attributes = object.attributes();
+  if (keeps_attributes) {
+    const bool is_public = upload.attributes.is_public();  // An ACL is never copied.
+    upload.attributes = object.attributes();
+    upload.attributes.set_is_public(is_public);
+  }
   if (upload.checksum_algorithm == nullptr) {
     upload.checksum_algorithm = GetChecksumAlgorithm(object.attributes().checksums());
   }

@@ -62,6 +62,7 @@ absl::Status CheckSourceConditions(const Call& call, const proto::ObjectRecord& 
 
 Task<absl::StatusOr<std::unique_ptr<CopySource>>> CopySource::Open(Call& call) {
   CO_ASSIGN_OR_RETURN(Target target, ParseSourceTarget(call.headers));
+  CO_RETURN_IF_ERROR(call.CheckPermissions(kGetPermission));
   CO_RETURN_IF_ERROR(call.CheckBucketAccess(target.bucket));
   proto::LookupObjectRequest request;
   request.set_bucket(target.bucket);

@@ -6,6 +6,7 @@
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/public_access.h"
 #include "gateway/http/date.h"
 #include "gateway/s3/error.h"
 #include "gateway/storage/object_reader.h"
@@ -138,6 +139,7 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.LookUpObject(std::move(request)));
   if (lookup.outcome() != proto::OBJECT_OK) speculative_read.EraseHint();
+  if (call.needs_public_object) CO_RETURN_IF_ERROR(co_await CheckObjectIsPublic(call, lookup));
   CO_RETURN_IF_ERROR(call.CheckOutcome(lookup.outcome()));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();

@@ -8,7 +8,7 @@ namespace {
 
 Task<absl::Status> SendIfTargetExists(Call& call, XmlWriter xml) {
   if (call.target.key.empty()) {
-    CO_RETURN_IF_ERROR(co_await call.CheckBucketExists());
+    CO_RETURN_IF_ERROR((co_await call.ReadBucketRecord()).status());
   } else {
     auto request = call.MakeRequest<proto::LookupObjectRequest>();
     request.set_allows_partial(true);
@@ -27,19 +27,6 @@ Task<absl::Status> GetBucketLocation(Call& call) {
 // An empty configuration means that versioning was never enabled.
 Task<absl::Status> GetBucketVersioning(Call& call) {
   return SendIfTargetExists(call, XmlWriter("VersioningConfiguration"));
-}
-
-Task<absl::Status> GetAcl(Call& call) {
-  XmlWriter xml("AccessControlPolicy");
-  AddAccountElement("Owner", xml);
-  xml.Open("AccessControlList");
-  xml.Open("Grant");
-  xml.Open("Grantee",
-           R"(xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser")");
-  AddAccountFields(xml);
-  xml.Close();
-  xml.Add("Permission", "FULL_CONTROL");
-  return SendIfTargetExists(call, std::move(xml));
 }
 
 Task<absl::Status> GetObjectTagging(Call& call) {

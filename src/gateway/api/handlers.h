@@ -15,8 +15,29 @@ Task<absl::Status> DeleteBucket(Call& call);
 // fixed_settings.cc: settings that cannot be changed, but that clients read before they copy.
 Task<absl::Status> GetBucketLocation(Call& call);
 Task<absl::Status> GetBucketVersioning(Call& call);
-Task<absl::Status> GetAcl(Call& call);
 Task<absl::Status> GetObjectTagging(Call& call);
+
+// acls.cc
+Task<absl::Status> GetBucketAcl(Call& call);
+Task<absl::Status> PutBucketAcl(Call& call);
+Task<absl::Status> GetObjectAcl(Call& call);
+Task<absl::Status> PutObjectAcl(Call& call);
+
+// bucket_access.cc
+Task<absl::Status> GetBucketPolicy(Call& call);
+Task<absl::Status> PutBucketPolicy(Call& call);
+Task<absl::Status> DeleteBucketPolicy(Call& call);
+Task<absl::Status> GetBucketPolicyStatus(Call& call);
+Task<absl::Status> GetPublicAccessBlock(Call& call);
+Task<absl::Status> PutPublicAccessBlock(Call& call);
+Task<absl::Status> DeletePublicAccessBlock(Call& call);
+Task<absl::Status> GetBucketCors(Call& call);
+Task<absl::Status> PutBucketCors(Call& call);
+Task<absl::Status> DeleteBucketCors(Call& call);
+Task<absl::Status> AnswerPreflight(Call& call);
+
+// form_uploads.cc
+Task<absl::Status> PostObject(Call& call);
 
 // listings.cc
 Task<absl::Status> ListObjects(Call& call);

@@ -154,7 +154,7 @@ absl::StatusOr<proto::CompleteUploadRequest> MakeCompleteRequest(
 Task<absl::Status> SendCompleteResult(Call& call, const std::string& etag,
                                       const NamedValues& checksums) {
   XmlWriter xml("CompleteMultipartUploadResult");
-  xml.Add("Location", EncodeUriPath(call.target.path));
+  xml.Add("Location", call.target.GetRequestPath());
   xml.Add("Bucket", call.target.bucket);
   xml.Add("Key", call.target.key);
   xml.Add("ETag", QuoteEtag(etag));

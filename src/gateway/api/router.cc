@@ -8,6 +8,7 @@
 #include <array>
 
 #include "gateway/api/handlers.h"
+#include "gateway/s3/acl.h"
 #include "gateway/s3/error.h"
 
 namespace stripeline::gateway {
@@ -28,15 +29,22 @@ constexpr auto kConditionHeaders = std::to_array<absl::string_view>(
 constexpr auto kConditionalWrites = std::to_array<absl::string_view>(
     {"CompleteMultipartUpload", "CopyObject", "DeleteObject", "PutObject"});
 
+constexpr auto kAclWrites =
+    std::to_array<absl::string_view>({"CopyObject", "CreateBucket", "CreateMultipartUpload",
+                                      "PutBucketAcl", "PutObject", "PutObjectAcl"});
+
 constexpr auto kWritesWithBody = std::to_array<absl::string_view>(
-    {"CompleteMultipartUpload", "CreateBucket", "DeleteObjects", "PutObject", "UploadPart"});
+    {"CompleteMultipartUpload", "CreateBucket", "DeleteObjects", "PostObject", "PutBucketAcl",
+     "PutBucketCors", "PutBucketPolicy", "PutObject", "PutObjectAcl", "PutPublicAccessBlock",
+     "UploadPart"});
 
 // After "x-amz-": the headers of any write, of a write with a body, and of a copy.
 constexpr auto kSupportedHeaders = std::to_array<absl::string_view>(
     {"api-version", "bypass-governance-retention", "checksum-algorithm", "checksum-mode",
-     "checksum-type", "content-sha256", "date", "decoded-content-length", "metadata-directive",
-     "object-annotation-directive", "request-payer", "sdk-checksum-algorithm", "storage-class",
-     "tagging-directive", "te", "trailer", "user-agent"});
+     "checksum-type", "confirm-remove-self-bucket-access", "content-sha256", "date",
+     "decoded-content-length", "metadata-directive", "object-annotation-directive", "request-payer",
+     "sdk-checksum-algorithm", "storage-class", "tagging-directive", "te", "trailer",
+     "user-agent"});
 constexpr auto kChecksumHeaders =
     std::to_array<absl::string_view>({"checksum-crc32", "checksum-crc32c", "checksum-crc64nvme",
                                       "checksum-sha1", "checksum-sha256"});
@@ -49,42 +57,64 @@ constexpr absl::string_view kCopy = "x-amz-copy-source";
 // The first route that matches wins, so the specific ones of a method and scope come first.
 const std::vector<Route>& GetRoutes() {
   using enum Scope;
+  constexpr Permissions kAny = 0;
+  constexpr Permissions kGet = kGetPermission;
+  constexpr Permissions kPut = kPutPermission;
+  constexpr Permissions kList = kListPermission;
+  constexpr Permissions kDelete = kDeletePermission;
+  // A setting can publish or expire objects, and deleting a bucket removes its settings.
+  constexpr Permissions kAll = kAllPermissions;
   // clang-format off
   static const std::vector<absl::string_view> kReadParameters = {
       "partNumber", "versionId", "response-cache-control", "response-content-disposition",
       "response-content-encoding", "response-content-language", "response-content-type",
       "response-expires"};
   static const std::vector<Route> kRoutes = {
-      {"GetObjectAcl", "GET", kObject, GetAcl, "acl", "", {"versionId"}},
-      {"GetObjectTagging", "GET", kObject, GetObjectTagging, "tagging", "", {"versionId"}},
-      {"ListParts", "GET", kObject, ListParts, "uploadId", "", {"max-parts", "part-number-marker"}},
-      {"GetObject", "GET", kObject, GetObject, "", "", kReadParameters},
-      {"HeadObject", "HEAD", kObject, GetObject, "", "", kReadParameters},
-      {"UploadPartCopy", "PUT", kObject, UploadPartCopy, "uploadId", kCopy, {"partNumber"}},
-      {"UploadPart", "PUT", kObject, UploadPart, "uploadId", "", {"partNumber"}},
-      {"CopyObject", "PUT", kObject, CopyObject, "", kCopy},
-      {"PutObject", "PUT", kObject, PutObject},
-      {"CreateMultipartUpload", "POST", kObject, CreateMultipartUpload, "uploads"},
-      {"CompleteMultipartUpload", "POST", kObject, CompleteMultipartUpload, "uploadId"},
-      {"AbortMultipartUpload", "DELETE", kObject, AbortMultipartUpload, "uploadId"},
-      {"DeleteObject", "DELETE", kObject, DeleteObject, "", "", {"versionId"}},
-      {"GetBucketAcl", "GET", kBucket, GetAcl, "acl"},
-      {"GetBucketLocation", "GET", kBucket, GetBucketLocation, "location"},
-      {"GetBucketVersioning", "GET", kBucket, GetBucketVersioning, "versioning"},
-      {"ListMultipartUploads", "GET", kBucket, ListMultipartUploads, "uploads", "",
+      {"GetObjectAcl", "GET", kObject, GetObjectAcl, kGet, "acl", "", {"versionId"}},
+      {"GetObjectTagging", "GET", kObject, GetObjectTagging, kGet, "tagging", "", {"versionId"}},
+      {"ListParts", "GET", kObject, ListParts, kAny, "uploadId", "",
+       {"max-parts", "part-number-marker"}},
+      {"GetObject", "GET", kObject, GetObject, kGet, "", "", kReadParameters},
+      {"HeadObject", "HEAD", kObject, GetObject, kGet, "", "", kReadParameters},
+      {"PutObjectAcl", "PUT", kObject, PutObjectAcl, kGet | kPut, "acl", "", {"versionId"}},
+      {"UploadPartCopy", "PUT", kObject, UploadPartCopy, kPut, "uploadId", kCopy, {"partNumber"}},
+      {"UploadPart", "PUT", kObject, UploadPart, kPut, "uploadId", "", {"partNumber"}},
+      {"CopyObject", "PUT", kObject, CopyObject, kPut, "", kCopy},
+      {"PutObject", "PUT", kObject, PutObject, kPut},
+      {"CreateMultipartUpload", "POST", kObject, CreateMultipartUpload, kPut, "uploads"},
+      {"CompleteMultipartUpload", "POST", kObject, CompleteMultipartUpload, kPut, "uploadId"},
+      {"AbortMultipartUpload", "DELETE", kObject, AbortMultipartUpload, kPut, "uploadId"},
+      {"DeleteObject", "DELETE", kObject, DeleteObject, kDelete, "", "", {"versionId"}},
+      {"GetBucketAcl", "GET", kBucket, GetBucketAcl, kList, "acl"},
+      {"PutBucketAcl", "PUT", kBucket, PutBucketAcl, kAll, "acl"},
+      {"GetBucketCors", "GET", kBucket, GetBucketCors, kList, "cors"},
+      {"PutBucketCors", "PUT", kBucket, PutBucketCors, kAll, "cors"},
+      {"DeleteBucketCors", "DELETE", kBucket, DeleteBucketCors, kAll, "cors"},
+      {"GetBucketPolicy", "GET", kBucket, GetBucketPolicy, kList, "policy"},
+      {"PutBucketPolicy", "PUT", kBucket, PutBucketPolicy, kAll, "policy"},
+      {"DeleteBucketPolicy", "DELETE", kBucket, DeleteBucketPolicy, kAll, "policy"},
+      {"GetBucketPolicyStatus", "GET", kBucket, GetBucketPolicyStatus, kList, "policyStatus"},
+      {"GetPublicAccessBlock", "GET", kBucket, GetPublicAccessBlock, kList, "publicAccessBlock"},
+      {"PutPublicAccessBlock", "PUT", kBucket, PutPublicAccessBlock, kAll, "publicAccessBlock"},
+      {"DeletePublicAccessBlock", "DELETE", kBucket, DeletePublicAccessBlock, kAll,
+       "publicAccessBlock"},
+      {"GetBucketLocation", "GET", kBucket, GetBucketLocation, kAny, "location"},
+      {"GetBucketVersioning", "GET", kBucket, GetBucketVersioning, kAny, "versioning"},
+      {"ListMultipartUploads", "GET", kBucket, ListMultipartUploads, kList, "uploads", "",
        {"delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker"}},
-      {"ListObjectVersions", "GET", kBucket, ListObjectVersions, "versions", "",
+      {"ListObjectVersions", "GET", kBucket, ListObjectVersions, kList, "versions", "",
        {"delimiter", "encoding-type", "key-marker", "max-keys", "prefix", "version-id-marker"}},
-      {"ListObjectsV2", "GET", kBucket, ListObjectsV2, "list-type", "",
+      {"ListObjectsV2", "GET", kBucket, ListObjectsV2, kList, "list-type", "",
        {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "max-keys", "prefix",
         "start-after"}},
-      {"ListObjects", "GET", kBucket, ListObjects, "", "",
+      {"ListObjects", "GET", kBucket, ListObjects, kList, "", "",
        {"delimiter", "encoding-type", "marker", "max-keys", "prefix"}},
-      {"HeadBucket", "HEAD", kBucket, HeadBucket},
-      {"CreateBucket", "PUT", kBucket, CreateBucket},
-      {"DeleteObjects", "POST", kBucket, DeleteObjects, "delete"},
-      {"DeleteBucket", "DELETE", kBucket, DeleteBucket},
-      {"ListBuckets", "GET", kService, ListBuckets, "", "",
+      {"HeadBucket", "HEAD", kBucket, HeadBucket, kAny},
+      {"CreateBucket", "PUT", kBucket, CreateBucket, kPut},
+      {"DeleteObjects", "POST", kBucket, DeleteObjects, kDelete, "delete"},
+      {"PostObject", "POST", kBucket, PostObject, kPut},
+      {"DeleteBucket", "DELETE", kBucket, DeleteBucket, kAll},
+      {"ListBuckets", "GET", kService, ListBuckets, kList, "", "",
        {"continuation-token", "max-buckets", "prefix"}},
   };
   // clang-format on
@@ -106,8 +136,8 @@ bool IsSupportedHeader(const Route& route, absl::string_view name, absl::string_
   // Ignoring it would replace a whole object with the fragment of a partial PUT.
   if (name == "content-range") return false;
   if (!absl::ConsumePrefix(&name, "x-amz-")) return true;
-  // With one account, both of these mean what always holds.
-  if (name == "acl") return value == "private" || value == "bucket-owner-full-control";
+  if (name == "acl")
+    return IsPrivateAcl(value) || absl::c_linear_search(kAclWrites, route.operation);
   if (name == "bucket-object-lock-enabled") return absl::EqualsIgnoreCase(value, "false");
   if (absl::c_linear_search(kChecksumHeaders, name)) return route.HasBody();
   if (absl::c_linear_search(kCopyHeaders, name)) return route.required_header == kCopy;
@@ -158,7 +188,10 @@ bool Route::HasBody() const { return absl::c_linear_search(kWritesWithBody, oper
 
 absl::StatusOr<const Route*> FindRoute(absl::string_view method, const Target& target,
                                        const FieldMap& headers) {
+  // It has the query of the request that it announces.
+  static const Route kPreflight = {"Preflight", "OPTIONS", Scope::kBucket, AnswerPreflight};
   const Scope scope = GetScope(target);
+  if (method == kPreflight.method && scope != Scope::kService) return &kPreflight;
   for (const Route& route : GetRoutes()) {
     if (route.method != method || route.scope != scope) continue;
     if (!route.required_parameter.empty() && !target.query.Contains(route.required_parameter)) {

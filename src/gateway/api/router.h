@@ -15,6 +15,7 @@ struct Route {
   absl::string_view method;
   Scope scope = Scope::kService;
   Handler handler = nullptr;
+  Permissions permissions = kAllPermissions;  // That the access key needs.
   // The query parameter and the header that select this route, if any.
   absl::string_view required_parameter;
   absl::string_view required_header;

@@ -1,17 +1,30 @@
 #pragma once
 
+#include <span>
+#include <string>
 #include <string_view>
 
-#include "gateway/api/call.h"
+#include "gateway/api/access_log.h"
 #include "gateway/api/key_cache.h"
+#include "gateway/api/traffic_meter.h"
 
 namespace stripeline::gateway {
+
+// What the services of all event loops share.
+struct ServiceResources {
+  KeyCache& keys;
+  BucketCache& buckets;
+  TrafficMeter& traffic;
+  const AccessLog* access_log = nullptr;  // Null if it is off.
+  std::span<const std::string> domains;   // For virtual-hosted addressing.
+};
 
 // Authenticates S3 requests, runs their handlers and turns errors into responses, on the event loop
 // of `backend`.
 class S3Service {
  public:
-  S3Service(Backend& backend, KeyCache& keys) : backend_(backend), keys_(keys) {}
+  S3Service(Backend& backend, const ServiceResources& resources)
+      : backend_(backend), resources_(resources) {}
 
   Task<void> Handle(HttpExchange& exchange);
 
@@ -22,7 +35,8 @@ class S3Service {
   Task<absl::Status> Authenticate(Call& call, const Target& signed_target);
 
   Backend& backend_;
-  KeyCache& keys_;
+  const ServiceResources resources_;
+  TrafficMeter::Recorder& traffic_ = resources_.traffic.AddRecorder();
   RequestRecorder recorder_{backend_.metrics()};
   Authenticator authenticator_;
   RawId last_request_id_ = RawId::Generate();

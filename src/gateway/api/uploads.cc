@@ -22,7 +22,7 @@ absl::Status ValidateSize(const ObjectWriter& writer, uint64_t size) {
                                                    " bytes; use a multipart upload"));
 }
 
-// As Call::CheckBucketExists, but needs only the key's metadata group.
+// Returns NoSuchBucket unless the bucket exists. Needs only the key's metadata group.
 Task<absl::Status> CheckBucketOfKey(Call& call) {
   auto request = call.MakeRequest<proto::LookupObjectRequest>();
   LimitLookupToRange(RangeSpec{.first = 0, .last = 0}, request);

@@ -50,6 +50,10 @@ std::string FormatIsoDate(absl::Time time) {
                       FormatTimeOfDay(civil), ".000Z");
 }
 
+std::optional<absl::Time> ParseIsoDate(absl::string_view text) {
+  return ParseDate("%E4Y-%m-%dT%H:%M:%E*S%Ez", text);
+}
+
 std::string FormatCompactDate(absl::Time time) {
   return absl::FormatTime("%Y%m%dT%H%M%SZ", time, absl::UTCTimeZone());
 }

@@ -16,6 +16,7 @@ std::optional<absl::Time> ParseHttpDate(absl::string_view text);
 
 // "2027-01-08T07:00:00.000Z", for XML documents. Whole seconds, so that it agrees with the above.
 std::string FormatIsoDate(absl::Time time);
+std::optional<absl::Time> ParseIsoDate(absl::string_view text);  // With any fraction and offset.
 
 // "20270108T070000Z", for signatures.
 std::string FormatCompactDate(absl::Time time);

@@ -38,6 +38,10 @@ class HttpExchange {
 
   virtual bool IsAbandoned() = 0;  // Whether the client has closed its connection.
   virtual bool has_sent_response() const = 0;
+  // Of this request and its response so far. Sent bytes may still be in the socket's buffer.
+  virtual uint64_t received_body_bytes() const = 0;
+  virtual uint64_t sent_body_bytes() const = 0;
+  virtual std::string GetClientAddress() = 0;  // Empty once the connection is reset.
 };
 
 }  // namespace stripeline::gateway

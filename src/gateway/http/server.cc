@@ -90,6 +90,14 @@ class Connection final : public HttpExchange {
   const FieldMap& trailer() const override { return parser_->trailer(); }
   bool IsAbandoned() override { return HasClientLeft(stream_.socket()); }
   bool has_sent_response() const override { return has_sent_response_; }
+  uint64_t received_body_bytes() const override { return received_body_bytes_; }
+  uint64_t sent_body_bytes() const override { return sent_body_bytes_; }
+
+  std::string GetClientAddress() override {
+    ErrorCode error;
+    const auto endpoint = stream_.socket().remote_endpoint(error);
+    return error ? "" : endpoint.address().to_string();
+  }
 
   Task<absl::StatusOr<size_t>> ReadBody(std::span<char> buffer) override {
     CO_RETURN_IF_ERROR(co_await SendContinue());
@@ -101,6 +109,7 @@ class Connection final : public HttpExchange {
       if (status.ok() && !parser_->is_done() && parser_->unfilled_bytes() == previous_size) {
         status = co_await ReceiveBody(buffer.last(previous_size), start + allowance_.remaining());
       }
+      received_body_bytes_ += previous_size - parser_->unfilled_bytes();
       allowance_.RecordReceived(previous_size - parser_->unfilled_bytes(), Clock::now() - start);
       CO_RETURN_IF_ERROR(FinishTransfer(status));
     }
@@ -195,6 +204,7 @@ class Connection final : public HttpExchange {
   Task<bool> ReadHeader() {
     parser_.emplace();
     has_sent_response_ = keep_alive_ = expects_continue_ = false;
+    received_body_bytes_ = sent_body_bytes_ = 0;
     allowance_ = TransferAllowance(limits_);
     const TimePoint deadline = Clock::now() + limits_.idle_timeout;
     ErrorCode error = ParseBufferedInput();
@@ -245,8 +255,10 @@ class Connection final : public HttpExchange {
     std::string_view unsent_body = ToStd(body);
     while (!unsent_header.empty() || !unsent_body.empty() || stream_.HasUnsentBytes()) {
       const TimePoint start = StartTransfer();
+      const size_t previous_size = unsent_body.size();
       const absl::StatusOr<size_t> byte_count =
           co_await stream_.WriteSome(unsent_header, unsent_body, start + allowance_.remaining());
+      sent_body_bytes_ += previous_size - unsent_body.size();
       allowance_.RecordSent(byte_count.value_or(0), Clock::now() - start);
       CO_RETURN_IF_ERROR(FinishTransfer(byte_count.status()));
     }
@@ -276,6 +288,8 @@ class Connection final : public HttpExchange {
   std::optional<RequestParser> parser_;
   TransferAllowance allowance_{limits_};
   uint64_t unsent_bytes_ = 0;
+  uint64_t received_body_bytes_ = 0;
+  uint64_t sent_body_bytes_ = 0;
   bool expects_continue_ = false;
   bool has_sent_response_ = false;
   bool has_open_chunks_ = false;

@@ -1,6 +1,7 @@
 #include "gateway/s3/error.h"
 
 #include <absl/strings/cord.h>
+#include <absl/strings/escaping.h>
 
 namespace stripeline::gateway {
 namespace {
@@ -29,6 +30,12 @@ absl::Status MakeS3Error(const S3ErrorKind& kind, absl::string_view message) {
   status.SetPayload(kCodePayload, absl::Cord(kind.code));
   status.SetPayload(kStatusCodePayload, absl::Cord(absl::AlphaNum(kind.status_code).Piece()));
   return status;
+}
+
+std::string QuoteForError(absl::string_view text) {
+  constexpr size_t kMaxBytes = 100;
+  return absl::StrCat("'", absl::CHexEscape(text.substr(0, kMaxBytes)),
+                      text.size() > kMaxBytes ? "...'" : "'");
 }
 
 absl::Status MakeSourceChangedError() {

@@ -124,7 +124,7 @@ absl::StatusOr<std::string> FormatCanonicalRequest(const HttpRequest& request, c
                                                    const SignatureFields& fields) {
   const std::vector<absl::string_view> signed_names = absl::StrSplit(fields.signed_headers, ';');
   RETURN_IF_ERROR(CheckHeadersAreSigned(request.headers, signed_names));
-  std::string text = absl::StrCat(request.method, "\n", EncodeUriPath(target.path), "\n",
+  std::string text = absl::StrCat(request.method, "\n", target.GetRequestPath(), "\n",
                                   FormatCanonicalQuery(target), "\n");
   for (const absl::string_view name : signed_names) {
     const std::string value = request.headers.Get(name);
@@ -193,15 +193,46 @@ absl::Status CheckExpiry(absl::Time expiry_time, absl::Time now) {
                                                  FormatIsoDate(expiry_time)));
 }
 
+bool IsSigned(const HttpRequest& request, const Target& target) {
+  const std::string* authorization = request.headers.Find("authorization");
+  return (authorization != nullptr && !authorization->empty()) ||
+         target.query.Contains("X-Amz-Signature") || target.query.Contains("Signature");
+}
+
+absl::Status AuthenticateForm(const FieldMap& fields, SecretFinder find_secret) {
+  const std::string policy = fields.Get("policy");
+  const bool is_version_4 = fields.Contains("x-amz-credential");
+  if (policy.empty() && !is_version_4 && !fields.Contains("awsaccesskeyid")) {
+    return MakeS3Error(kAccessDenied, "the form is not signed");
+  }
+  const std::string signature = fields.Get(is_version_4 ? "x-amz-signature" : "signature");
+  if (policy.empty() || signature.empty() ||
+      (is_version_4 && fields.Get("x-amz-algorithm") != kAlgorithm)) {
+    return MakeS3Error(kInvalidArgument,
+                       "a form needs policy, and either x-amz-algorithm=AWS4-HMAC-SHA256, "
+                       "x-amz-credential, x-amz-date and x-amz-signature, or AWSAccessKeyId and "
+                       "signature");
+  }
+  if (!is_version_4) {
+    ASSIGN_OR_RETURN(const std::string secret_key, find_secret(fields.Get("awsaccesskeyid")));
+    return CompareSignatures(absl::Base64Escape(ComputeHmacSha1(secret_key, policy)), signature);
+  }
+  const std::pair<std::string, std::string> credential =
+      absl::StrSplit(fields.Get("x-amz-credential"), absl::MaxSplits('/', 1));
+  RETURN_IF_ERROR(ValidateScope(credential.second, fields.Get("x-amz-date")));
+  ASSIGN_OR_RETURN(const std::string secret_key, find_secret(credential.first));
+  const std::string signing_key = DeriveSigningKey(secret_key, credential.second);
+  return CompareSignatures(absl::BytesToHexString(ComputeHmacSha256(signing_key, policy)),
+                           signature);
+}
+
 absl::StatusOr<std::optional<SignatureChain>> Authenticator::Authenticate(
     const HttpRequest& request, const Target& target, SecretFinder find_secret, absl::Time now) {
   const std::string authorization = request.headers.Get("authorization");
   if (absl::StartsWith(authorization, kAlgorithm) || target.query.Contains("X-Amz-Signature")) {
     return AuthenticateVersion4(request, target, find_secret, now);
   }
-  if (authorization.empty() && !target.query.Contains("Signature")) {
-    return MakeS3Error(kAccessDenied, "the request is not signed");
-  }
+  if (!IsSigned(request, target)) return MakeS3Error(kAccessDenied, "the request is not signed");
   RETURN_IF_ERROR(AuthenticateVersion2(find_secret, request, target, now));
   return std::nullopt;
 }

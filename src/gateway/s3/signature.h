@@ -42,6 +42,12 @@ absl::Status CompareSignatures(absl::string_view expected, absl::string_view act
 // Returns the secret of an access key, or InvalidAccessKeyId.
 using SecretFinder = absl::FunctionRef<absl::StatusOr<std::string>(absl::string_view access_key)>;
 
+// Returns whether the request has a signature, right or wrong.
+bool IsSigned(const HttpRequest& request, const Target& target);
+
+// Checks the signature of a form upload's policy, in either version.
+absl::Status AuthenticateForm(const FieldMap& fields, SecretFinder find_secret);
+
 // Checks Signature Version 4 and Version 2, each in the Authorization header or in a presigned URL.
 // Version 2 is what boto3 uses for presigned URLs by default. Any region is accepted.
 //

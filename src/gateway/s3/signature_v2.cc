@@ -21,9 +21,10 @@ namespace {
 
 // The query parameters that Version 2 signs, apart from "response-*".
 constexpr auto kSubresources = std::to_array<absl::string_view>(
-    {"acl", "cors", "delete", "lifecycle", "location", "logging", "notification", "partNumber",
-     "policy", "requestPayment", "restore", "tagging", "torrent", "uploadId", "uploads",
-     "versionId", "versioning", "versions", "website"});
+    {"acl",          "cors",       "delete",  "lifecycle",    "location",          "logging",
+     "notification", "partNumber", "policy",  "policyStatus", "publicAccessBlock", "requestPayment",
+     "restore",      "tagging",    "torrent", "uploadId",     "uploads",           "versionId",
+     "versioning",   "versions",   "website"});
 
 std::string FormatCanonicalResource(const Target& target) {
   std::string text = target.encoded_path;

@@ -6,6 +6,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
@@ -77,7 +78,7 @@ bool IsHeaderParameter(const std::string& name, const std::string& value) {
           !absl::c_linear_search(kVersion4Parameters, name) && EncodeUriComponent(name) == name);
 }
 
-bool IsBucketNameLabel(absl::string_view label) {
+bool IsDnsLabel(absl::string_view label) {
   const auto is_valid = [](char character) {
     return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '-';
   };
@@ -85,7 +86,35 @@ bool IsBucketNameLabel(absl::string_view label) {
          std::ranges::all_of(label, is_valid);
 }
 
+// Returns an empty string for a host that is one of `domains` or in none of them.
+std::string FindHostBucket(absl::string_view host, std::span<const std::string> domains) {
+  host = absl::StripSuffix(host.substr(0, host.find(':')), ".");
+  size_t length = SIZE_MAX;  // Of the bucket's name, with the longest domain.
+  for (const std::string& domain : domains) {
+    if (!absl::EndsWithIgnoreCase(host, domain)) continue;
+    if (host.size() == domain.size()) return "";
+    const size_t dot_index = host.size() - domain.size() - 1;
+    if (host[dot_index] == '.') length = std::min(length, dot_index);
+  }
+  return length == SIZE_MAX ? "" : absl::AsciiStrToLower(host.substr(0, length));
+}
+
 }  // namespace
+
+std::string Target::GetRequestPath() const {
+  return EncodeUriPath(absl::string_view(path).substr(is_virtual_hosted ? 1 + bucket.size() : 0));
+}
+
+absl::StatusOr<Target> ParseRequestTarget(const HttpRequest& request,
+                                          std::span<const std::string> domains) {
+  const std::string* host = request.headers.Find("host");
+  const std::string bucket = host == nullptr ? "" : FindHostBucket(*host, domains);
+  if (bucket.empty() || !request.target.starts_with('/')) return ParseTarget(request.target);
+  RETURN_IF_ERROR(ValidateBucketName(bucket));
+  ASSIGN_OR_RETURN(Target target, ParseTarget(absl::StrCat("/", bucket, request.target)));
+  target.is_virtual_hosted = true;
+  return target;
+}
 
 absl::StatusOr<Target> ParseTarget(absl::string_view text) {
   if (!absl::StartsWith(text, "/")) {
@@ -130,12 +159,15 @@ absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers) {
 std::string EncodeUriComponent(absl::string_view text) { return EncodeUri(text, "-._~"); }
 std::string EncodeUriPath(absl::string_view text) { return EncodeUri(text, "-._~/"); }
 
-absl::Status ValidateBucketName(absl::string_view name) {
-  const std::vector<absl::string_view> labels = absl::StrSplit(name, '.');
+bool IsDnsName(absl::string_view name) {
   in_addr ip_address{};
+  return absl::c_all_of(absl::StrSplit(name, '.'), IsDnsLabel) &&
+         inet_pton(AF_INET, std::string(name).c_str(), &ip_address) == 0;
+}
+
+absl::Status ValidateBucketName(absl::string_view name) {
   if (name.size() >= kMinBucketNameLength && name.size() <= kMaxBucketNameLength &&
-      std::ranges::all_of(labels, IsBucketNameLabel) &&
-      inet_pton(AF_INET, std::string(name).c_str(), &ip_address) == 0) {
+      IsDnsName(name)) {
     return absl::OkStatus();
   }
   return MakeS3Error(kInvalidBucketName,

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/status.h"
@@ -13,7 +14,7 @@
 
 namespace stripeline::gateway {
 
-// A path-style request target, "/bucket/key?query". All fields but `encoded_path` are decoded.
+// A request target in path style, "/bucket/key?query". All fields but `encoded_path` are decoded.
 struct Target {
   std::string encoded_path;
   std::string path;
@@ -22,10 +23,18 @@ struct Target {
   FieldMap query;
   // Each further occurrence of a name in `query`.
   std::multimap<std::string, std::string> repeated_parameters;
+  bool is_virtual_hosted = false;  // The request has the bucket in its Host, and not in its path.
+
+  // Returns the path by which the client names the target, in its canonical encoding.
+  std::string GetRequestPath() const;
 };
 
 // Rejects invalid percent-encoding and invalid keys.
 absl::StatusOr<Target> ParseTarget(absl::string_view text);
+
+// As ParseTarget, but a Host of the form BUCKET.DOMAIN names the bucket. `domains` are lower-case.
+absl::StatusOr<Target> ParseRequestTarget(const HttpRequest& request,
+                                          std::span<const std::string> domains);
 
 // The query parameters that authenticate a presigned URL of Signature Version 4.
 inline constexpr auto kVersion4Parameters = std::to_array<absl::string_view>(
@@ -42,6 +51,8 @@ absl::Status MoveQueryToHeaders(Target& target, FieldMap& headers);
 std::string EncodeUriComponent(absl::string_view text);
 std::string EncodeUriPath(absl::string_view text);
 
+// Returns whether `name` is a lower-case DNS name, and no IP address.
+bool IsDnsName(absl::string_view name);
 absl::Status ValidateBucketName(absl::string_view name);
 absl::Status ValidateKey(absl::string_view key);
 
