@@ -201,8 +201,8 @@ def test_unsupported_requests_change_nothing(s3: Any, bucket: str) -> None:
     for operation, arguments in [
         (s3.put_object_tagging, {"Tagging": {"TagSet": []}}),
         (s3.delete_object_tagging, {}),
-        (s3.put_object_acl, {"ACL": "private"}),
-        (s3.put_object, {"ACL": "public-read"}),
+        (s3.put_object_acl, {"ACL": "authenticated-read"}),
+        (s3.put_object, {"ACL": "public-read-write"}),
         (s3.put_object, {"ServerSideEncryption": "AES256"}),
         (s3.delete_object, {"VersionId": "1"}),
     ]:
