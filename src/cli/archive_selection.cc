@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "client/meta_groups.h"
+#include "client/meta_listings.h"
 #include "config/files.h"
 #include "packing/block_origin.h"
 #include "striping/stripe_list.h"
@@ -109,12 +110,8 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
 }
 
 Task<absl::Status> CheckBucketExists(ClientContext& context, const std::string& bucket) {
-  MetaGroups meta(context.executor, context.tls, context.config);
-  proto::ListBucketsRequest request;
-  request.set_bucket(bucket);
-  CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
-  if (!found.buckets().empty()) co_return absl::OkStatus();
-  co_return absl::NotFoundError("--bucket: no such bucket: " + bucket);
+  MetaClient meta(context.executor, context.tls, context.config);
+  co_return AddContext((co_await FetchBucket(meta, bucket)).status(), "--bucket");
 }
 
 }  // namespace

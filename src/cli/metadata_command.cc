@@ -159,7 +159,8 @@ Task<absl::Status> ForceRecovery(ClientContext& context, std::optional<GroupId> 
           << "S3 and archival are suspended: repeat each `key revoke` and `archive set-share` that "
              "may be lost, then run `stripeline metadata confirm`.\n";
     }
-    std::cout << "Deletes are frozen until `stripeline fsck` passes.\n";
+    std::cout << "Deletes are frozen until `stripeline fsck` passes.\n"
+                 "Nothing expires by a lifecycle rule until `stripeline lifecycle resume`.\n";
   }
   co_return absl::OkStatus();
 }

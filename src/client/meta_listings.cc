@@ -15,6 +15,16 @@ Task<absl::StatusOr<proto::ListBucketsResponse>> FetchBuckets(MetaClient& meta) 
   return meta.JoinPages(proto::ListBucketsRequest());
 }
 
+Task<absl::StatusOr<proto::BucketRecord>> FetchBucket(MetaClient& meta, std::string bucket) {
+  proto::ListBucketsRequest request;
+  request.set_bucket(bucket);
+  CO_ASSIGN_OR_RETURN(const auto found, co_await meta.Call(std::move(request)));
+  if (bucket.empty() || found.buckets().empty()) {
+    co_return absl::NotFoundError("no such bucket: " + bucket);
+  }
+  co_return found.buckets(0);
+}
+
 Task<absl::StatusOr<proto::LookupLiveRangesResponse>> FetchLiveRanges(
     MetaClient& meta, proto::LookupLiveRangesRequest request) {
   request.set_allows_partial(true);

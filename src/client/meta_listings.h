@@ -11,6 +11,8 @@ Task<absl::StatusOr<proto::ListJobsResponse>> FetchJobs(MetaClient& meta,
                                                         Duration timeout = kDefaultMetaTimeout);
 
 Task<absl::StatusOr<proto::ListBucketsResponse>> FetchBuckets(MetaClient& meta);
+// Returns NotFound if there is no such bucket.
+Task<absl::StatusOr<proto::BucketRecord>> FetchBucket(MetaClient& meta, std::string bucket);
 
 Task<absl::StatusOr<proto::LookupLiveRangesResponse>> FetchLiveRanges(
     MetaClient& meta, proto::LookupLiveRangesRequest request);

@@ -174,6 +174,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   };
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.MigrateRecordsForever());
+  Spawn(context.executor, service.ExpireRecordsForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, service.groups().RunForever());
   Spawn(context.executor, service.ReportLookupsForever());

@@ -6,12 +6,14 @@
 #include <utility>
 
 #include "base/version.h"
+#include "meta/expiration_loop.h"
 #include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
 #include "metadata/bucket_usage.h"
 #include "metadata/digest_index.h"
+#include "metadata/expiration_clock.h"
 #include "metadata/history.h"
 #include "metadata/state_machine.h"
 
@@ -252,9 +254,10 @@ Task<MetaService::Result> MetaService::RunTransaction(const proto::MetaRequest& 
   };
   const bool is_upload = IsMethod<proto::CommitAppendsRequest>(request) ||
                          IsMethod<proto::CommitWriteRequest>(request);
-  // The first four are short requests that read thousands of records.
+  // The first five are short requests that read thousands of records.
   const bool is_bulk = IsMethod<proto::ChangeDisksRequest>(request) ||
                        IsMethod<proto::CollectGarbageRequest>(request) ||
+                       IsMethod<proto::ExpireRecordsRequest>(request) ||
                        IsMethod<proto::MigrateCopyDigestsRequest>(request) ||
                        IsMethod<proto::CountStoredObjectsRequest>(request) ||
                        (!is_upload && request.body().size() > kMaxShortTransactionBytes);
@@ -312,14 +315,35 @@ Task<MetaService::Result> MetaService::CallWriter(proto::MetaRequest request) {
   co_return std::move(*response.mutable_body());
 }
 
+bool MetaService::MayRemoveRecords() {
+  // A group that the root has not confirmed may have been rolled back, or lack a freeze.
+  const RootLink* link = groups_.root_link();
+  return IsClusterTimeSynchronized() && UpdateWriterState() && groups_.CheckReady().ok() &&
+         (link == nullptr || link->IsCurrent());
+}
+
+Task<void> MetaService::ExpireRecordsForever() {
+  const auto run_step = [this](const proto::ExpireRecordsRequest& body) -> Task<Result> {
+    proto::MetaRequest request = MakeOwnRequest<proto::ExpireRecordsRequest>();
+    request.set_body(body.SerializeAsString());
+    request.set_is_partitioned(groups_.is_partitioned());
+    co_return co_await RunTransaction(request);
+  };
+  return RunExpirationLoop({.is_writer = [this] { return UpdateWriterState(); },
+                            .may_run =
+                                [this] {
+                                  return MayRemoveRecords() &&
+                                         metadata::HasExpirationClock(
+                                             metadata::Reader(*store_.GetLocalSnapshot()));
+                                },
+                            .run_step = run_step});
+}
+
 Task<void> MetaService::CollectGarbageForever() {
   while (true) {
     proto::CollectGarbageResponse response;
     response.set_finished(true);
-    // A group that the root has not confirmed may have been rolled back, or lack a freeze.
-    const RootLink* link = groups_.root_link();
-    if (IsClusterTimeSynchronized() && UpdateWriterState() && groups_.CheckReady().ok() &&
-        (link == nullptr || link->IsCurrent())) {
+    if (MayRemoveRecords()) {
       const proto::MetaRequest request = MakeOwnRequest<proto::CollectGarbageRequest>();
       if (const Result result = co_await RunTransaction(request); result.ok()) {
         STRIPELINE_CHECK(response.ParseFromString(*result));

@@ -46,6 +46,7 @@ class MetaService {
 
   // Collects garbage and advances the failure detector while this replica is the writer.
   Task<void> CollectGarbageForever();
+  Task<void> ExpireRecordsForever();
   Task<void> AdvanceTimeForever();
   Task<void> MigrateRecordsForever();
   Task<void> ReportLookupsForever() { return reads_.ReportLookupsForever(); }
@@ -57,6 +58,8 @@ class MetaService {
 
   // Returns whether this replica is the writer and, if so, brings its soft state up to date.
   bool UpdateWriterState();
+  // Returns whether this replica is a writer whose records are known to be current.
+  bool MayRemoveRecords();
 
   // Answers a heartbeat that the writer accepts and whose mark its history contains, from memory.
   // Returns nullopt, with no effect, for any other request.

@@ -38,6 +38,9 @@ absl::StatusOr<proto::ObjectChangeResponse> PutBucketSetting(
   auto bucket = state.Find<proto::BucketRecord>(key);
   if (!bucket) return MakeChangeResponse(state, proto::OBJECT_NO_SUCH_BUCKET);
   SetBucketSetting(*bucket, request, state.request_id());
+  if (request.name() == proto::LifecycleConfiguration::descriptor()->name()) {
+    ConfirmLifecycle(state, *bucket, state.request_id());
+  }
   // Public access can always be blocked.
   if (request.has_value() && request.name() != proto::PublicAccessBlock::descriptor()->name()) {
     RETURN_IF_ERROR(CheckCount("settings_bytes", bucket->ByteSizeLong(), kMaxBucketRecordBytes));

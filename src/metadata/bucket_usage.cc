@@ -13,11 +13,6 @@ namespace {
 
 constexpr size_t kCountedObjectsPerStep = 2000;
 
-// Returns the bucket in a key of kObject or kBucketUsage.
-std::string_view GetBucketName(std::string_view key) {
-  return key.substr(1, key.find(kSeparator) - 1);
-}
-
 std::string GetObjectsEndKey() { return GetPrefixEnd(MakeKey(Table::kObject)); }
 
 bool AreAllObjectsCounted(const Reader& state) {
@@ -73,7 +68,7 @@ absl::StatusOr<proto::MetaAck> CountStoredObjects(
                        }
                        state.AddDecodedObjectBytes(value.size());
                        const auto size = static_cast<int64_t>(DecodeObject(key, value).size());
-                       state.AddBucketUsage(GetBucketName(key), /*object_count=*/1, size);
+                       state.AddBucketUsage(GetKeyBucket(key), /*object_count=*/1, size);
                        return true;
                      });
   cursors.set_counted_objects_end_key(end_key);
@@ -97,8 +92,8 @@ absl::StatusOr<proto::ListBucketUsageResponse> ListBucketUsage(
   response.set_is_complete(AreAllObjectsCounted(state));
   auto& buckets = *response.mutable_buckets();
   const auto add_shard = [&](std::string_view key, std::string_view value) {
-    if (buckets.empty() || buckets.rbegin()->bucket() != GetBucketName(key)) {
-      buckets.Add()->set_bucket(std::string(GetBucketName(key)));
+    if (buckets.empty() || buckets.rbegin()->bucket() != GetKeyBucket(key)) {
+      buckets.Add()->set_bucket(std::string(GetKeyBucket(key)));
     }
     AddUsage(*buckets.rbegin(), ParseRecord<proto::BucketUsage>(value));
   };

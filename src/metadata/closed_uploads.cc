@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/deletion_rule.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -40,6 +41,9 @@ void ReleaseParts(Transaction& state, std::string_view upload_id, bool is_expire
 }
 
 void RemoveUpload(Transaction& state, const std::string& upload_key, bool is_expired) {
+  if (const auto upload = state.Find<proto::UploadRecord>(upload_key)) {
+    RemoveQueueEntry(state, upload_key, FindDeadline(state, GetKeyBucket(upload_key), *upload));
+  }
   state.Delete(upload_key);
   ReleaseParts(state, GetTrailingId(upload_key), is_expired);
 }

@@ -137,9 +137,13 @@ proto::ObjectOutcome CheckBucketDeletable(const Reader& state, std::string_view 
     state.RequireCurrentRoot();
     return record ? proto::OBJECT_CONFLICT : proto::OBJECT_NO_SUCH_BUCKET;
   }
-  const std::string prefix = MakeObjectKey(bucket, "");
-  return state.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty() ? proto::OBJECT_OK
-                                                                 : proto::OBJECT_BUCKET_NOT_EMPTY;
+  for (const Table table : {Table::kObject, Table::kRetainedObject}) {
+    const std::string prefix = MakeKey(table, bucket, kSeparator);
+    if (!state.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty()) {
+      return proto::OBJECT_BUCKET_NOT_EMPTY;
+    }
+  }
+  return proto::OBJECT_OK;
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> CheckBucketEmpty(

@@ -30,8 +30,8 @@ Conflict FindObjectConflict(Transaction& state, std::string_view bucket, std::st
 // For publishing an object or a part.
 Conflict FindWriteConflict(Transaction& state, const proto::CommitWriteRequest& request);
 
-// Returns OBJECT_OK if the bucket has `closing_id`, which may be empty, and no object in this
-// group.
+// Returns OBJECT_OK if the bucket has `closing_id`, which may be empty, and no current or
+// retained object in this group.
 proto::ObjectOutcome CheckBucketDeletable(const Reader& state, std::string_view bucket,
                                           std::string_view closing_id);
 

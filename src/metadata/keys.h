@@ -15,6 +15,9 @@ namespace stripeline::metadata {
 enum class Table : char {
   kSingleton = 'M',        // name -> ClusterRecord, CursorRecord, LeaseRecord or SpaceCounters
   kBucket = 'B',           // bucket -> BucketRecord
+  kRetainedObject = '7',   // bucket, NUL, key, NUL, removal ID -> RetainedObjectRecord
+  kExpirationQueue = '8',  // due time, age origin, key of the store -> nothing
+  kBackfill = '9',         // See metadata/expiration_queue.cc.
   kBucketUsage = 'V',      // bucket, NUL, shard index -> BucketUsage
   kObject = 'o',           // bucket, NUL, key -> ObjectRecord
   kUpload = 'U',           // bucket, NUL, key, NUL, upload ID -> UploadRecord
@@ -107,6 +110,11 @@ Integer DecodeKeyInteger(std::string_view bytes) {
 // Returns the ID with which `key` ends.
 inline std::string GetTrailingId(std::string_view key) {
   return std::string(key.substr(key.size() - kIdSizeBytes));
+}
+
+// Returns the bucket in a key that starts with a table, a bucket and NUL.
+inline std::string_view GetKeyBucket(std::string_view key) {
+  return key.substr(1, key.find(kSeparator) - 1);
 }
 
 inline std::string MakeObjectKey(std::string_view bucket, std::string_view key) {

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "proto/buckets.pb.h"
+#include "proto/lifecycle.pb.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
@@ -29,7 +30,8 @@ concept RootRequest =
           proto::AcquireLeaseRequest, proto::ReleaseLeaseRequest, proto::GetLeaseRequest,
           proto::PutJobRequest, proto::DeleteJobRequest, proto::ListJobsRequest,
           proto::SetShareOverridesRequest, proto::NodeHeartbeatRequest, proto::GetNodeTableRequest,
-          proto::GetGroupDirectoryRequest, proto::PublishGroupsRequest>;
+          proto::GetGroupDirectoryRequest, proto::PublishGroupsRequest,
+          proto::ResumeLifecycleRequest>;
 
 // Answered by the group that owns the slot of `bucket` and GetRoutingKey.
 template <typename Request>

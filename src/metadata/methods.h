@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "proto/buckets.pb.h"
+#include "proto/lifecycle.pb.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline {
@@ -43,6 +44,13 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReportTraffic,     MetaAck,                  kRecorded)    \
   X(ListBucketUsage,   ListBucketUsageResponse,  kScan)        \
   X(CountStoredObjects, MetaAck,                 kTransaction) \
+  X(ResumeLifecycle,   ObjectChangeResponse,     kRecorded)    \
+  X(ExpireRecords,     ExpireRecordsResponse,    kTransaction) \
+  X(ResetExpirationClock, MetaAck,               kRecorded)    \
+  X(GetExpirationStatus, GetExpirationStatusResponse, kScan)   \
+  X(ListRetainedObjects, ListRetainedObjectsResponse, kScan)   \
+  X(UndeleteObjects,   RetainedObjectOutcomes,   kRecorded)    \
+  X(PurgeRetainedObjects, RetainedObjectOutcomes, kRecorded)   \
   X(OpenWrite,         MetaAck,                  kTransaction) \
   X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \
   X(CommitAppends,     CommitAppendsResponse,    kRecorded)    \

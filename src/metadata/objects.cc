@@ -8,20 +8,24 @@
 #include "metadata/bucket_usage.h"
 #include "metadata/closed_uploads.h"
 #include "metadata/conflicts.h"
+#include "metadata/expiration_clock.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/object_codec.h"
 #include "metadata/object_version.h"
+#include "metadata/retention.h"
 
 namespace stripeline::metadata {
 namespace {
 
 constexpr size_t kMaxBucketNameBytes = 255;
 
-void StoreObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
+void InsertModifiedObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
   object.set_modified_at_unix_ms(state.now_unix_ms());
-  std::string key = MakeObjectKey(bucket, object.key());
-  state.PutBytes(std::move(key), EncodeObject(std::move(object)));
+  object.clear_removed_at_unix_ms();
+  SetAgeOrigin(state, object);
+  InsertObject(state, bucket, std::move(object));
 }
 
 }  // namespace
@@ -75,15 +79,35 @@ proto::ObjectOutcome CheckPrecondition(const proto::ObjectPrecondition& precondi
   return matches ? proto::OBJECT_OK : proto::OBJECT_PRECONDITION_FAILED;
 }
 
+void InsertObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object) {
+  CountObject(state, bucket, object, 1);
+  std::string key = MakeObjectKey(bucket, object.key());
+  AddQueueEntry(state, key, FindDeadline(state, bucket, object));
+  state.PutBytes(std::move(key), EncodeObject(std::move(object)));
+}
+
+void EraseObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object) {
+  CountObject(state, bucket, object, -1);
+  std::string key = MakeObjectKey(bucket, object.key());
+  RemoveQueueEntry(state, key, FindDeadline(state, bucket, object));
+  state.Delete(std::move(key));
+}
+
+void RemoveObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object,
+                  proto::RemovalCause cause, Extents& released) {
+  EraseObject(state, bucket, object);
+  if (const int64_t retention_ms = state.GetBucketRules(bucket).retention_ms; retention_ms > 0) {
+    RetainObject(state, bucket, object, cause, retention_ms);
+  } else {
+    released.MergeFrom(object.extents());
+  }
+}
+
 void ReplaceObject(Transaction& state, std::string_view bucket,
                    const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
                    Extents& released) {
-  if (old_object) {
-    CountObject(state, bucket, *old_object, -1);
-    released.MergeFrom(old_object->extents());
-  }
-  CountObject(state, bucket, object, 1);
-  StoreObject(state, bucket, std::move(object));
+  if (old_object) RemoveObject(state, bucket, *old_object, proto::REMOVAL_OVERWRITTEN, released);
+  InsertModifiedObject(state, bucket, std::move(object));
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
@@ -137,8 +161,9 @@ absl::StatusOr<proto::ObjectChangeResponse> UpdateObject(
       state.PutBytes(MakeObjectKey(request.bucket(), request.key()),
                      EncodeObject(*std::move(object)));
     } else {
+      EraseObject(state, request.bucket(), *object);
       *object->mutable_attributes() = request.attributes();
-      StoreObject(state, request.bucket(), *std::move(object));
+      InsertModifiedObject(state, request.bucket(), *std::move(object));
     }
   }
   return MakeChangeResponse(state, outcome);
@@ -172,9 +197,7 @@ absl::StatusOr<proto::ObjectChangeResponse> DeleteObjects(
   }
   Extents released;
   for (const auto& [key, object] : objects) {
-    CountObject(state, request.bucket(), object, -1);
-    released.MergeFrom(object.extents());
-    state.Delete(MakeObjectKey(request.bucket(), key));
+    RemoveObject(state, request.bucket(), object, proto::REMOVAL_DELETED, released);
   }
   ReleaseExtents(state, released, std::nullopt, objects.size());
   return response;

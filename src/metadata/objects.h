@@ -35,7 +35,16 @@ proto::ObjectOutcome CheckUploadExists(const Reader& state, std::string_view buc
 void CountObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object,
                  int64_t sign);
 
-// Stores `object` and appends the extents of `old_object` to `released`.
+// Store or delete the record of `object` with its counters and indexes. Its extents stay in use.
+void InsertObject(Transaction& state, std::string_view bucket, proto::ObjectRecord object);
+void EraseObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object);
+
+// Erases `object`. Retains it if `bucket` has a retention, and otherwise appends its extents to
+// `released`.
+void RemoveObject(Transaction& state, std::string_view bucket, const proto::ObjectRecord& object,
+                  proto::RemovalCause cause, Extents& released);
+
+// Removes `old_object`, and inserts `object` as modified now.
 void ReplaceObject(Transaction& state, std::string_view bucket,
                    const std::optional<proto::ObjectRecord>& old_object, proto::ObjectRecord object,
                    Extents& released);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metadata/ownership.h"
+
 namespace stripeline::metadata {
 
 std::vector<std::string> Reader::ListKeys(std::string_view begin, std::string_view end,
@@ -77,6 +79,10 @@ proto::SpaceCounters Reader::GetSpace() const {
     AddSpaceCounters(space, GetOrDefault<proto::SpaceCounters>(MakeSpaceKey(shard_index)));
   }
   return space;
+}
+
+bool Reader::OwnsKey(std::string_view bucket, std::string_view key) const {
+  return SlotChecker(*this, kRootGroup).CheckKey(bucket, key).ok();
 }
 
 bool Reader::AreDeletesFrozen() const { return Contains(kDeletesFrozenKey); }

@@ -153,6 +153,8 @@ class Reader {
   proto::StripeDetail GetStripeDetail(proto::StripeRecord stripe) const;
   proto::SpaceCounters GetSpace() const;
   bool AreDeletesFrozen() const;
+  // Returns whether the slot of the key is this group's.
+  bool OwnsKey(std::string_view bucket, std::string_view key) const;
   // Returns PermissionDenied unless `epoch` is that of the current lease.
   absl::Status CheckEpoch(uint64_t epoch) const;
 

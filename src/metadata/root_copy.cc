@@ -119,7 +119,9 @@ void ApplyBucketChange(Transaction& state, const std::string& key,
     return !state.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
   };
   const bool was_closed = own && !own->closing_id().empty();
-  if (own && !value && (has_keys(Table::kObject) || (!was_closed && has_keys(Table::kUpload)))) {
+  if (own && !value &&
+      (has_keys(Table::kObject) || has_keys(Table::kRetainedObject) ||
+       (!was_closed && has_keys(Table::kUpload)))) {
     // No deletion has found it empty, so the root or this group was restored.
     own->clear_closing_id();
     // Its settings may predate a withdrawal of public access.

@@ -4,6 +4,7 @@
 
 #include "metadata/bucket_usage.h"
 #include "metadata/disk_state.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/maintenance.h"
 #include "metadata/object_version.h"
 #include "metadata/root_changes.h"
@@ -31,6 +32,12 @@ absl::StatusOr<const proto::NodeRecord*> Transaction::GetCachedNode(NodeId node_
   return environment_.node_cache.GetNode(*this, node_id);
 }
 
+const BucketRules& Transaction::GetBucketRules(std::string_view bucket) {
+  const auto entry = bucket_rules_.find(bucket);
+  if (entry != bucket_rules_.end()) return entry->second;
+  return bucket_rules_.emplace(bucket, ReadBucketRules(*this, bucket)).first->second;
+}
+
 std::string Transaction::GetObjectVersion(std::string_view bucket, std::string_view key) {
   const auto [entry, is_new] = object_versions_.try_emplace(MakeObjectKey(bucket, key));
   if (is_new) entry->second = ComputeObjectVersion(*this, bucket, key);
@@ -55,7 +62,11 @@ void Transaction::AddBucketUsage(std::string_view bucket, int64_t object_count,
 }
 
 void Transaction::FinishRootChange() {
-  if (!shared_keys_.empty()) RecordRootChange(*this, std::exchange(shared_keys_, {}));
+  std::vector<std::string> keys = std::exchange(shared_keys_, {});
+  for (const std::string_view key : keys) {
+    if (key.starts_with(static_cast<char>(Table::kBucket))) NoteBucketChange(*this, key.substr(1));
+  }
+  if (!keys.empty()) RecordRootChange(*this, std::move(keys));
 }
 
 void Transaction::Finish() {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "metadata/bucket_rules.h"
 #include "metadata/node_cache.h"
 #include "metadata/reader.h"
 #include "proto/buckets.pb.h"
@@ -70,13 +71,13 @@ class Transaction : public Reader {
   void PutBytes(std::string key, std::string value = {}) {
     written_bytes_ += key.size() + value.size();
     object_versions_.erase(key);
-    if (IsSharedKey(key)) shared_keys_.push_back(key);
+    if (IsSharedKey(key)) NoteSharedKey(key);
     store_.Put(std::move(key), std::move(value));
   }
   void Delete(std::string key) {
     written_bytes_ += key.size();
     object_versions_.erase(key);
-    if (IsSharedKey(key)) shared_keys_.push_back(key);
+    if (IsSharedKey(key)) NoteSharedKey(key);
     store_.Delete(std::move(key));
   }
   // For code that takes a plain store. Its writes are not counted, and are no changes of the root.
@@ -103,6 +104,13 @@ class Transaction : public Reader {
   // As GetNode, cached. Not after this transaction has changed a node record.
   absl::StatusOr<const proto::NodeRecord*> GetCachedNode(NodeId node_id);
 
+  // Cached, and valid until this transaction writes a shared table.
+  const BucketRules& GetBucketRules(std::string_view bucket);
+  // As Reader::HasBucket, from the same cache.
+  bool HasBucket(std::string_view bucket) {
+    return GetBucketRules(bucket).is_open || Reader::HasBucket(bucket);
+  }
+
   // As ComputeObjectVersion, cached until this transaction changes the object.
   std::string GetObjectVersion(std::string_view bucket, std::string_view key);
 
@@ -117,6 +125,10 @@ class Transaction : public Reader {
   void Finish();
 
  private:
+  void NoteSharedKey(const std::string& key) {
+    shared_keys_.push_back(key);
+    bucket_rules_.clear();
+  }
   void WriteSpaceCounters();
 
   KeyValueTransaction& store_;
@@ -128,6 +140,7 @@ class Transaction : public Reader {
   uint8_t space_shard_index_ = 0;
   std::map<std::string, proto::BucketUsage, std::less<>> usage_deltas_;
   std::map<std::string, proto::JobCounters> job_counters_;
+  std::map<std::string, BucketRules, std::less<>> bucket_rules_;
   absl::flat_hash_map<std::string, std::string> object_versions_;  // By store key.
   std::vector<std::string> shared_keys_;                           // That it has written.
   bool is_partitioned_ = false;

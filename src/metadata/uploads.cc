@@ -7,6 +7,8 @@
 #include "metadata/completed_uploads.h"
 #include "metadata/conflicts.h"
 #include "metadata/deletion_rule.h"
+#include "metadata/expiration_clock.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/objects.h"
@@ -100,7 +102,10 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateUpload(
   upload.set_key(request.key());
   upload.set_created_at_unix_ms(state.now_unix_ms());
   *upload.mutable_attributes() = request.attributes();
-  state.Put(MakeUploadKey(request.bucket(), request.key(), request.upload_id()), upload);
+  SetAgeOrigin(state, upload);
+  const std::string key = MakeUploadKey(request.bucket(), request.key(), request.upload_id());
+  AddQueueEntry(state, key, FindDeadline(state, request.bucket(), upload));
+  state.Put(key, upload);
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }
 

@@ -112,6 +112,7 @@ Task<absl::Status> MetaServer::Run() {
   for (const ProcessConfig& voter : voters_)
     CO_RETURN_IF_ERROR(server.Listen(voter.address).status());
   Spawn(service.CollectGarbageForever());
+  Spawn(service.ExpireRecordsForever());
   Spawn(service.MigrateRecordsForever());
   if (world_.group_count > 1) Spawn(service.groups().RunForever());
   co_await service.AdvanceTimeForever();

@@ -117,6 +117,12 @@ class ConsistencyChecker {
     for (const auto& [bucket, usage] : uncounted_usage) {
       Expect(usage.first == 0 && usage.second == 0, "wrong usage of bucket " + bucket);
     }
+    for (const auto& retained :
+         state_.List<proto::RetainedObjectRecord>(MakeKey(Table::kRetainedObject))) {
+      Count("retained_object_count", 1);
+      Count("retained_object_bytes", retained.object().size());
+      for (const proto::Extent& extent : retained.object().extents()) AddOwner(extent);
+    }
     for (const auto& part : state_.List<proto::PartRecord>(MakeKey(Table::kPart))) {
       for (const proto::Extent& extent : part.extents()) AddOwner(extent);
     }
