@@ -29,7 +29,7 @@ Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanP
                                                          Duration timeout,
                                                          std::function<bool()> is_obsolete) {
   WaitingPlan waiting{.transfer = scheduler_.CreateTransfer(plan), .rank = priority.rank};
-  if (priority.is_urgent) shares_.CountUrgentPlan(waiting.transfer.flows, 1);
+  shares_.CountPlan(waiting.transfer.flows, priority.claim, 1);
   const auto entry = waiting_plans_.insert(waiting_plans_.end(), &waiting);
   if (!std::exchange(is_scheduler_running_, true)) Spawn(channel_.executor(), RunScheduler());
   const TimePoint deadline = Clock::now() + timeout;
@@ -38,13 +38,18 @@ Task<std::optional<TransferId>> PlanRunner::AcquireGrant(const Plan& plan, PlanP
         std::min(deadline, Clock::now() + kObsolescenceInterval));
   } while (!waiting.grant && Clock::now() < deadline && !is_obsolete());
   waiting_plans_.erase(entry);
-  if (priority.is_urgent && waiting.grant) urgent_grants_.insert(*waiting.grant);
-  if (priority.is_urgent && !waiting.grant) shares_.CountUrgentPlan(waiting.transfer.flows, -1);
+  if (waiting.grant) {
+    claims_[*waiting.grant] = priority.claim;
+  } else {
+    shares_.CountPlan(waiting.transfer.flows, priority.claim, -1);
+  }
   co_return waiting.grant;
 }
 
 void PlanRunner::ReleaseGrant(TransferId grant) {
-  if (urgent_grants_.erase(grant) > 0) shares_.CountUrgentPlan(scheduler_.Find(grant)->flows, -1);
+  if (const auto claim = claims_.extract(grant)) {
+    shares_.CountPlan(scheduler_.Find(grant)->flows, claim.mapped(), -1);
+  }
   scheduler_.Remove(grant);
   executions_.erase(grant);
   has_events_.Set();
@@ -105,7 +110,7 @@ void PlanRunner::UpdateBudgets(TimePoint now) {
   if (now >= next_load_update_time_) {
     next_load_update_time_ = now + kLoadUpdateInterval;
     shares_.UpdateLoads([this](LinkId link) {
-      return directory().customer_rates()[link] + get_archival_rate_(link);
+      return RepairShares::LinkLoad{.customer_rate = directory().customer_rates()[link], .archival_rate = get_archival_rate_(link)};
     });
   }
   for (const LinkId link : directory().topology().links()) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <limits>
@@ -24,7 +23,7 @@ namespace stripeline {
 struct PlanPriority {
   // A plan of a lower rank does not wait for the others, and gets most of each link.
   int rank = std::numeric_limits<int>::max();
-  bool is_urgent = false;  // It restores redundancy.
+  ShareClaim claim = ShareClaim::kBase;
 };
 
 // Drives a TransferScheduler for plans that arrive one at a time: those of repair, drain and
@@ -79,7 +78,7 @@ class PlanRunner {
   RepairShares shares_;
   GetLinkRate get_archival_rate_;
   TimePoint next_load_update_time_;
-  absl::flat_hash_set<TransferId> urgent_grants_;
+  absl::flat_hash_map<TransferId, ShareClaim> claims_;
   std::list<WaitingPlan*> waiting_plans_;
   absl::flat_hash_map<TransferId, std::shared_ptr<PlanExecution>> executions_;
   bool is_scheduler_running_ = false;

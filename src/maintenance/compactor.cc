@@ -7,10 +7,9 @@
 #include <ranges>
 #include <utility>
 
-#include "client/meta_listings.h"
+#include "base/version.h"
 #include "maintenance/group_lookup.h"
-#include "maintenance/verification.h"
-#include "planning/plan_flows.h"
+#include "repair/slot_reuse.h"
 
 namespace stripeline {
 namespace {
@@ -29,11 +28,17 @@ constexpr int64_t kStripesPerRunningStripe = 8;
 constexpr int kScanIdleFactor = 4;
 // Fewer than ten blocks are left without a new stripe, and they are in at most this many old ones.
 constexpr size_t kMaxLeftoverStripeCount = kDataPieceCount - 1;
-constexpr size_t kNodesPerAttempt = 6;
-constexpr Duration kGrantTimeout = 10min;
-constexpr size_t kReportBytes = 80;
-// The source is read, and the new copy written and read back, in the disk share of archival.
-constexpr int kShorteningTimeoutFactor = 4;
+
+// Slots are matched and windows formed within a page. A pass starts again at the highest gain once
+// it has committed as many attempts as a page has stripes.
+constexpr int64_t kStripesPerPageStripe = 8;
+constexpr int64_t kMinPageSize = 200;
+
+std::vector<std::string> ListIds(std::span<const ProtectionGroup> stripes) {
+  std::vector<std::string> stripe_ids;
+  for (const ProtectionGroup& stripe : stripes) stripe_ids.push_back(stripe.id());
+  return stripe_ids;
+}
 
 }  // namespace
 
@@ -44,6 +49,7 @@ Task<void> Compactor::RunForever() {
     if (services_.runner.directory().is_settled()) {
       if (const absl::Status status = co_await RunPass(); status.ok()) {
         scan_time = Clock::now() - start_time - wait_time_;
+        if (is_pass_interrupted_) continue;
         metrics_.compaction_passes.Increment();
       } else {
         spdlog::warn("compaction: {}", status.ToString());
@@ -54,19 +60,30 @@ Task<void> Compactor::RunForever() {
 }
 
 Task<absl::Status> Compactor::RunPass() {
-  if (const proto::ClusterRecord& cluster = services_.cluster.view().cluster();
-      cluster.deletes_frozen()) {
-    co_return absl::OkStatus();
+  is_pass_interrupted_ = false;
+  if (services_.cluster.view().cluster().deletes_frozen()) co_return absl::OkStatus();
+  runner_.UpdateConcurrency();
+  proto::CompactionFilter filter;
+  if (policy().max_deleted_age) {
+    filter.set_max_first_delete_unix_ms(GetUnixMilliseconds() -
+                                        ToMilliseconds(*policy().max_deleted_age));
+    CO_RETURN_IF_ERROR(co_await CompactRange(filter));
+    if (is_pass_interrupted_) co_return absl::OkStatus();
   }
-  attempt_slots_ = Semaphore(GetConcurrency());
+  filter.set_min_gain(policy().threshold);
+  co_return co_await CompactRange(filter);
+}
+
+Task<absl::Status> Compactor::CompactRange(proto::CompactionFilter filter) {
   due_stripe_ids_.clear();
   window_status_ = absl::OkStatus();
   new_stripe_count_ = 0;
-  CO_RETURN_IF_ERROR(co_await meta_.VisitPages(proto::ListSparseBlocksRequest(),
-                                               std::bind_front(&Compactor::CompactBlocks, this)));
+  proto::ListSparseBlocksRequest block_request;
+  *block_request.mutable_filter() = filter;
+  CO_RETURN_IF_ERROR(
+      co_await meta_.VisitPages(block_request, std::bind_front(&Compactor::CompactBlocks, this)));
   const auto is_idle = [this] { return running_windows_.empty(); };
-  absl::Status status = co_await meta_.VisitPages(proto::ListSparseStripesRequest(),
-                                                  std::bind_front(&Compactor::AddDueStripes, this));
+  absl::Status status = co_await CompactStripePages(std::move(filter));
   co_await WaitForWindows(is_idle);
   if (status.ok()) status = co_await StartWindow(due_stripe_ids_.size());
   co_await WaitForWindows(is_idle);
@@ -76,8 +93,56 @@ Task<absl::Status> Compactor::RunPass() {
   co_return new_stripe_count_ == 0 ? co_await ReplicateDueStripes() : absl::OkStatus();
 }
 
-size_t Compactor::GetConcurrency() const {
-  return 1 + (topology().node_count() / kNodesPerAttempt);
+Task<absl::Status> Compactor::CompactStripePages(proto::CompactionFilter filter) {
+  proto::ListSparseStripesRequest request;
+  *request.mutable_filter() = std::move(filter);
+  request.set_limit(
+      std::clamp<int64_t>(stripe_count() / kStripesPerPageStripe, kMinPageSize, kGroupPageSize));
+  do {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await meta_.Call(request));
+    std::vector<proto::StripeRecord> stripes;
+    for (const proto::StripeDetail& detail : page.stripes()) stripes.push_back(detail.stripe());
+    CO_RETURN_IF_ERROR(co_await ReuseSlots(stripes));
+    CO_RETURN_IF_ERROR(co_await AddDueStripes(std::move(stripes)));
+    request.set_page_token(page.next_page_token());
+    is_pass_interrupted_ = !page.next_page_token().empty() && new_stripe_count_ >= request.limit();
+  } while (!request.page_token().empty() && !is_pass_interrupted_);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& records) {
+  const auto is_recipient = std::bind_front(&CompactionPolicy::ShouldReuseSlots, &policy());
+  if (services_.cluster.view().cluster().format_version() <= kPreviousProtocolVersion ||
+      std::ranges::none_of(records, is_recipient)) {
+    co_return absl::OkStatus();
+  }
+  std::vector<std::string> stripe_ids;
+  for (const proto::StripeRecord& record : records) stripe_ids.push_back(record.stripe_id());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto stripes, co_await LookupStripeGroups(meta_, stripe_ids));
+    std::vector<CompactionInputs> attempts;
+    for (const SlotReuse& update :
+         PlanSlotReuse(stripes, policy(), topology(), services_.options.max_pieces_per_rack)) {
+      CompactionInputs& inputs = attempts.emplace_back(CompactionInputs{.base_stripe = *update.stripe});
+      for (const SlotAssignment& slot : update.slots) {
+        inputs.block_ids.push_back(slot.source_block_id);
+        inputs.piece_indexes.push_back(slot.piece_index);
+      }
+    }
+    const size_t committed_count = co_await WaitForAttempts(std::move(attempts));
+    new_stripe_count_ += committed_count;
+    if (committed_count > 0) continue;
+    records.clear();
+    for (const ProtectionGroup& stripe : stripes) records.push_back(*stripe.stripe);
+    co_return absl::OkStatus();
+  }
+}
+
+Task<size_t> Compactor::WaitForAttempts(std::vector<CompactionInputs> attempts) {
+  const TimePoint start_time = Clock::now();
+  const size_t committed_count = co_await runner_.RunAttempts(std::move(attempts), has_progressed_);
+  wait_time_ += Clock::now() - start_time;
+  co_return committed_count;
 }
 
 int64_t Compactor::GetWindowSize() const {
@@ -86,32 +151,28 @@ int64_t Compactor::GetWindowSize() const {
 }
 
 Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& page) {
-  Groups groups;
+  std::vector<CompactionInputs> attempts;
   for (const proto::BlockRecord& block : page.blocks()) {
     if (policy().IsDue(block, GetUnixMilliseconds()) && CanShorten(block, topology())) {
-      groups.push_back({block.block_id()});
+      attempts.push_back({.block_ids = {block.block_id()}});
     }
   }
-  const TimePoint start_time = Clock::now();
-  co_await CompactGroups(std::move(groups));
-  wait_time_ += Clock::now() - start_time;
+  co_await WaitForAttempts(std::move(attempts));
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Compactor::AddDueStripes(const proto::ListStripesResponse& page) {
+Task<absl::Status> Compactor::AddDueStripes(std::vector<proto::StripeRecord> stripes) {
   const int64_t window_size = GetWindowSize();
-  std::vector<const proto::StripeRecord*> stripes;
-  for (const proto::StripeDetail& detail : page.stripes()) {
-    if (detail.stripe().compacting()) {
-      repairer_.EnqueueCompaction(detail.stripe().stripe_id());
-    } else if (policy().IsDue(detail.stripe(), GetUnixMilliseconds())) {
-      stripes.push_back(&detail.stripe());
-    }
+  for (const proto::StripeRecord& stripe : stripes) {
+    if (stripe.compacting()) repairer_.EnqueueCompaction(stripe.stripe_id());
   }
+  std::erase_if(stripes, [&](const proto::StripeRecord& stripe) {
+    return stripe.compacting() || !policy().IsDue(stripe, GetUnixMilliseconds());
+  });
   // Gives each window blocks of similar length.
   std::ranges::sort(stripes, {}, &proto::StripeRecord::parity_length);
-  for (const proto::StripeRecord* stripe : stripes) {
-    due_stripe_ids_.insert(due_stripe_ids_.begin(), stripe->stripe_id());
+  for (const proto::StripeRecord& stripe : stripes) {
+    due_stripe_ids_.insert(due_stripe_ids_.begin(), stripe.stripe_id());
     if (++window_stripe_count_ < window_size) continue;
     window_stripe_count_ = 0;
     CO_RETURN_IF_ERROR(co_await StartWindow(kMaxLeftoverStripeCount));
@@ -141,17 +202,20 @@ bool Compactor::CanStartWindow(const Window& window) {
       std::min(kMaxWindowCount, stripe_count() / kStripesPerRunningStripe / GetWindowSize());
   std::vector<std::span<const ProtectionGroup>> windows = {window};
   windows.insert(windows.end(), running_windows_.begin(), running_windows_.end());
-  return std::ssize(windows) <= max_window_count && attempt_slots_.TryAcquire().has_value() &&
+  return std::ssize(windows) <= max_window_count && runner_.HasFreeSlot() &&
          CanRegroupConcurrently(windows, topology());
 }
 
 Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_count) {
-  while (const size_t committed_count = co_await CompactGroups(
-             RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack))) {
+  while (true) {
+    std::vector<CompactionInputs> attempts;
+    for (auto& block_ids : RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack)) {
+      attempts.push_back({.block_ids = std::move(block_ids)});
+    }
+    const size_t committed_count = co_await runner_.RunAttempts(std::move(attempts), has_progressed_);
+    if (committed_count == 0) break;
     new_stripe_count_ += committed_count;
-    std::vector<std::string> stripe_ids;
-    for (const ProtectionGroup& stripe : window) stripe_ids.push_back(stripe.id());
-    CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(meta_, std::move(stripe_ids)));
+    CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(meta_, ListIds(window)));
   }
   for (const ProtectionGroup& stripe : window | std::views::take(max_leftover_count)) {
     due_stripe_ids_.push_back(stripe.id());
@@ -175,99 +239,6 @@ Task<absl::Status> Compactor::ReplicateDueStripes() {
     repairer_.EnqueueCompaction(group.id());
     if (++stripe_count == kMaxLeftoverStripeCount) break;
   }
-  co_return absl::OkStatus();
-}
-
-Task<size_t> Compactor::CompactGroups(Groups groups) {
-  size_t next_index = 0;
-  size_t committed_count = 0;
-  const auto run_worker = [&]() -> Task<void> {
-    while (next_index < groups.size()) {
-      const std::vector<std::string>& block_ids = groups[next_index++];
-      // A job would skip a selected block whose ID has changed.
-      if (block_ids.size() == 1 && services_.is_job_running()) continue;
-      Semaphore::Permit slot = co_await attempt_slots_.Acquire();
-      const absl::Status status = co_await CompactGroup(block_ids);
-      slot.Release();
-      has_progressed_.NotifyAll();
-      committed_count += status.ok() ? 1 : 0;
-      metrics_.steps.Add({{"step", "shorten"}, {"result", status.ok() ? "done" : "failed"}})
-          .Increment();
-      spdlog::info("compaction block_count={} first_block_id={}: {}", block_ids.size(),
-                   EncodeHex(block_ids.front()), status.ToString());
-    }
-  };
-  std::vector<Task<void>> workers(GetConcurrency());
-  std::ranges::generate(workers, std::cref(run_worker));
-  co_await WhenAll(std::move(workers));
-  co_return committed_count;
-}
-
-Task<absl::Status> Compactor::CompactGroup(const std::vector<std::string>& block_ids) {
-  proto::LookupLiveRangesRequest request;
-  request.mutable_block_ids()->Add(block_ids.begin(), block_ids.end());
-  CO_ASSIGN_OR_RETURN(const auto blocks, co_await FetchLiveRanges(meta_, std::move(request)));
-  const auto generate_id = [this] { return RawId::Generate().WithOwnerGroup(meta_group_); };
-  CO_ASSIGN_OR_RETURN(
-      CompactionAttempt attempt,
-      CompactionAttempt::Create(blocks, repairer_.GetPlanningContext(), generate_id));
-  const absl::Status status = co_await RunAttempt(attempt);
-  if (!status.ok()) co_await repairer_.AbortAttempt(attempt.id());
-  co_return status;
-}
-
-Task<absl::Status> Compactor::RunAttempt(CompactionAttempt& attempt) {
-  CO_RETURN_IF_ERROR((co_await meta_.Call(attempt.MakeOpenRequest(epoch()))).status());
-  std::vector<Task<absl::Status>> shortenings;
-  for (const auto& shortening : attempt.shortenings()) {
-    shortenings.push_back(ShortenCopy(attempt, shortening));
-  }
-  for (const absl::Status& status : co_await WhenAll(std::move(shortenings))) {
-    CO_RETURN_IF_ERROR(status);
-  }
-  PlanResult result;
-  if (attempt.stripe() != nullptr) {
-    CO_ASSIGN_OR_RETURN(result, co_await EncodeStripe(*attempt.stripe()));
-  }
-  CO_ASSIGN_OR_RETURN(const auto commit,
-                      co_await meta_.Call(attempt.MakeCommit(epoch(), std::move(result))));
-  services_.add_tombstones(commit.tombstones());
-  if (commit.state() != proto::OPERATION_COMMITTED) co_return absl::AbortedError(commit.cause());
-  metrics_.compacted_bytes.Increment(static_cast<double>(attempt.rewritten_bytes()));
-  co_return absl::OkStatus();
-}
-
-Task<absl::StatusOr<PlanResult>> Compactor::EncodeStripe(const StripeAttempt& stripe) {
-  const std::optional<TransferId> grant =
-      co_await services_.runner.AcquireGrant(stripe.plan(), PlanPriority(), kGrantTimeout);
-  if (!grant) co_return absl::DeadlineExceededError("the links of the plan had no capacity");
-  for (const Flow& flow : ListFlows(stripe.plan())) {
-    if (topology().rack_of(flow.source) == topology().rack_of(flow.destination)) continue;
-    metrics_.compaction_cross_rack_bytes.Increment(static_cast<double>(flow.bytes));
-  }
-  const auto execution = services_.runner.CreateExecution(stripe.plan(), stripe.bindings(), *grant);
-  PlanResult result = co_await execution->Run();
-  services_.runner.ReleaseGrant(*grant);
-  if (result.failure) co_return result.failure->status;
-  co_return result;
-}
-
-Task<absl::Status> Compactor::ShortenCopy(CompactionAttempt& attempt,
-                                          const CompactionAttempt::Shortening& shortening) {
-  const proto::SourceCopy& source = shortening.request.source();
-  proto::VerifyCopiesRequest scan;
-  *scan.add_copies() = source;
-  const ControlOptions options{.expected_response_bytes = kReportBytes,
-                               .timeout = kShorteningTimeoutFactor * GetVerifyTimeout(scan)};
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await services_.runner.channel().Call<proto::ShortenCopyResponse>(
-                          shortening.node, shortening.request, options));
-  if (response.failure().has_bad_copy_id()) {
-    CO_RETURN_IF_ERROR(co_await ReportBadCopy(meta_, shortening.node, source.copy_id(),
-                                              response.failure().message()));
-  }
-  if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());
-  attempt.AddShortenedCopy(shortening, response);
   co_return absl::OkStatus();
 }
 

@@ -4,10 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "maintenance/maintenance.h"
-#include "maintenance/metrics.h"
-#include "maintenance/repairer.h"
-#include "repair/compaction_attempt.h"
+#include "maintenance/compaction_runner.h"
 
 namespace stripeline {
 
@@ -18,13 +15,11 @@ class Compactor {
  public:
   Compactor(const MaintenanceServices& services, MaintenanceMetrics& metrics, Repairer& repairer,
             GroupId meta_group)
-      : services_(services), metrics_(metrics), repairer_(repairer), meta_group_(meta_group) {}
+      : services_(services), metrics_(metrics), repairer_(repairer), meta_(services.groups.group(meta_group)), runner_(services, metrics, repairer, meta_group) {}
 
   Task<void> RunForever();
 
  private:
-  // The block IDs of each attempt.
-  using Groups = std::vector<std::vector<std::string>>;
   // Stripes whose blocks are regrouped together.
   using Window = std::vector<ProtectionGroup>;
 
@@ -35,13 +30,18 @@ class Compactor {
   int64_t stripe_count() const {
     return services_.cluster.view().space().stripe_count() / services_.groups.group_count();
   }
-  size_t GetConcurrency() const;
   int64_t GetWindowSize() const;
 
-  // One pass over everything that holds deleted bytes.
+  // Compacts what is overdue, and then what is due, the highest gain first.
   Task<absl::Status> RunPass();
+  Task<absl::Status> CompactRange(proto::CompactionFilter filter);
   Task<absl::Status> CompactBlocks(const proto::ListBlocksResponse& page);
-  Task<absl::Status> AddDueStripes(const proto::ListStripesResponse& page);
+  Task<absl::Status> CompactStripePages(proto::CompactionFilter filter);
+  // Leaves the current records of the remaining stripes in `records`.
+  Task<absl::Status> ReuseSlots(std::vector<proto::StripeRecord>& records);
+  // Returns how many of the attempts were committed.
+  Task<size_t> WaitForAttempts(std::vector<CompactionInputs> attempts);
+  Task<absl::Status> AddDueStripes(std::vector<proto::StripeRecord> stripes);
   // Compacts `due_stripe_ids_` in the background, once the running windows leave room for it.
   Task<absl::Status> StartWindow(size_t max_leftover_count);
   bool CanStartWindow(const Window& window);
@@ -49,23 +49,16 @@ class Compactor {
   Task<absl::Status> CompactWindow(Window& window, size_t max_leftover_count);
   Task<void> WaitForWindows(std::function<bool()> is_ready);
   Task<absl::Status> ReplicateDueStripes();
-  // Returns how many of the attempts were committed.
-  Task<size_t> CompactGroups(Groups groups);
-  Task<absl::Status> CompactGroup(const std::vector<std::string>& block_ids);
-  Task<absl::Status> RunAttempt(CompactionAttempt& attempt);
-  Task<absl::StatusOr<PlanResult>> EncodeStripe(const StripeAttempt& stripe);
-  Task<absl::Status> ShortenCopy(CompactionAttempt& attempt,
-                                 const CompactionAttempt::Shortening& shortening);
 
   const MaintenanceServices& services_;
   MaintenanceMetrics& metrics_;
   Repairer& repairer_;
-  GroupId meta_group_;
-  MetaClient& meta_ = services_.groups.group(meta_group_);
+  MetaClient& meta_;
+  CompactionRunner runner_;
   std::list<Window> running_windows_;
   Condition has_progressed_;  // An attempt or a window has ended.
   // Of the current pass.
-  Semaphore attempt_slots_{1};
+  bool is_pass_interrupted_ = false;  // For stripes whose gain has risen meanwhile.
   std::vector<std::string> due_stripe_ids_;
   absl::Status window_status_;
   int64_t window_stripe_count_ = 0;

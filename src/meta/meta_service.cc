@@ -12,6 +12,7 @@
 #include "meta/node_request_filter.h"
 #include "meta/response_budget.h"
 #include "metadata/bucket_usage.h"
+#include "metadata/compaction_index.h"
 #include "metadata/digest_index.h"
 #include "metadata/expiration_clock.h"
 #include "metadata/history.h"
@@ -357,16 +358,20 @@ Task<void> MetaService::CollectGarbageForever() {
 
 // One step at a time, each with a dry run, so customers' transactions go first.
 Task<void> MetaService::MigrateRecordsForever() {
-  const auto is_due = [&](auto predicate) {
-    return predicate(metadata::Reader(*store_.GetLocalSnapshot()));
+  const auto find_due_step = [&]() -> std::optional<proto::MetaRequest> {
+    if (!IsClusterTimeSynchronized() || !UpdateWriterState()) return std::nullopt;
+    const auto snapshot = store_.GetLocalSnapshot();
+    const metadata::Reader state(*snapshot);
+    if (IsCompactionIndexMigrationDue(state)) {
+      return MakeOwnRequest<proto::MigrateCompactionIndexRequest>();
+    }
+    if (IsDigestMigrationDue(state)) return MakeOwnRequest<proto::MigrateCopyDigestsRequest>();
+    if (IsObjectCountDue(state)) return MakeOwnRequest<proto::CountStoredObjectsRequest>();
+    return std::nullopt;
   };
   while (true) {
-    if (IsClusterTimeSynchronized() && UpdateWriterState() &&
-        (is_due(metadata::IsDigestMigrationDue) || is_due(metadata::IsObjectCountDue))) {
-      const proto::MetaRequest request = is_due(metadata::IsDigestMigrationDue)
-                                             ? MakeOwnRequest<proto::MigrateCopyDigestsRequest>()
-                                             : MakeOwnRequest<proto::CountStoredObjectsRequest>();
-      const Result result = co_await RunTransaction(request);
+    if (const std::optional<proto::MetaRequest> request = find_due_step()) {
+      const Result result = co_await RunTransaction(*request);
       if (result.ok()) continue;
       spdlog::warn("migration of stored records: {}", result.status().ToString());
     }

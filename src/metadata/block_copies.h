@@ -45,6 +45,12 @@ inline const proto::BlockCopy* FindBlockCopy(const proto::BlockRecord& block, No
   return copy == block.copies().end() ? nullptr : &*copy;
 }
 
+// Returns the first live copy, or null.
+inline const proto::BlockCopy* FindLiveCopy(const proto::BlockRecord& block) {
+  const auto copy = std::ranges::find(block.copies(), proto::COPY_LIVE, &proto::BlockCopy::state);
+  return copy == block.copies().end() ? nullptr : &*copy;
+}
+
 // Sets the state and disk of the copy at `location`, adding it if `block` does not have it.
 // `Location` is any message with a copy_id, a node_id and a disk_index.
 template <typename Location>

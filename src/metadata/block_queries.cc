@@ -83,18 +83,6 @@ absl::StatusOr<proto::ListStripesResponse> ListStripes(const Reader& state,
   return response;
 }
 
-absl::StatusOr<proto::ListStripesResponse> ListSparseStripes(
-    const Reader& state, const proto::ListSparseStripesRequest& request) {
-  proto::ListStripesResponse response;
-  response.set_next_page_token(state.ScanPage(
-      MakeKey(Table::kSparseStripe), request.page_token(), request.limit(),
-      [&](std::string_view key, std::string_view) {
-        *response.add_stripes()->mutable_stripe() =
-            state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, GetTrailingId(key)));
-      }));
-  return response;
-}
-
 absl::StatusOr<proto::IsCopyKnownResponse> IsCopyKnown(const Reader& state,
                                                        const proto::IsCopyKnownRequest& request) {
   RETURN_IF_ERROR(CheckCount("further_copy_ids", request.further_copy_ids_size(), kMaxPageEntries));

@@ -6,6 +6,7 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/colocated_blocks.h"
+#include "metadata/compaction_index.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/digest_index.h"
 #include "metadata/holes.h"
@@ -95,18 +96,16 @@ void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
 
 void UpdateSparseIndex(Transaction& state, const proto::BlockRecord& before,
                        const proto::BlockRecord& after) {
-  const auto is_sparse = [](const proto::BlockRecord& block) {
-    return block.deleted_bytes() > 0 && !block.is_open() && IsArchivable(block);
-  };
-  const auto update_table = [&](Table table, const auto& is_listed) {
+  const auto update_table = [&](Table table, bool (*is_listed)(const proto::BlockRecord&)) {
     if (is_listed(after) && !is_listed(before)) {
       state.PutBytes(MakeKey(table, after.block_id()));
     } else if (is_listed(before) && !is_listed(after)) {
       state.Delete(MakeKey(table, before.block_id()));
     }
   };
-  update_table(Table::kSparseBlock, is_sparse);
+  update_table(Table::kSparseBlock, IsSparse);
   update_table(Table::kTailBlock, HasOnlyUncommittedTail);
+  UpdateCompactionIndex(state, ListCompactionKeys(before), ListCompactionKeys(after));
 }
 
 // Moves the time of the first delete of a block or stripe back to `unix_ms`.
@@ -152,8 +151,15 @@ void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::Blo
   state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
 
-void ReleaseStripeBytes(Transaction& state, const std::string& stripe_id, uint64_t length) {
-  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id));
+std::vector<std::string> ListStoredCompactionKeys(const Reader& state, std::string_view stripe_id) {
+  return ListCompactionKeys(
+      state.GetOrDefault<proto::StripeRecord>(MakeKey(Table::kStripe, stripe_id)));
+}
+
+// Deletes `length` more bytes of the stripe's `block`, which is given as it was before.
+void ReleaseStripeBytes(Transaction& state, const proto::BlockRecord& block, uint64_t length) {
+  auto stripe = state.Get<proto::StripeRecord>(MakeKey(Table::kStripe, block.stripe_id()));
+  if (block.deleted_bytes() + length == block.length()) CountDeletedBlock(stripe, block);
   NoteDeleteTime(stripe, state.now_unix_ms());
   stripe.set_deleted_bytes(stripe.deleted_bytes() + length);
   // Blocks are never empty, so equal byte counts mean that all ten are deleted.
@@ -221,6 +227,14 @@ bool HasOnlyUncommittedTail(const proto::BlockRecord& block) {
          IsArchivable(block);
 }
 
+bool IsSparse(const proto::BlockRecord& block) {
+  return block.deleted_bytes() > 0 && !block.is_open() && IsArchivable(block);
+}
+
+bool IsSparse(const proto::StripeRecord& stripe) {
+  return stripe.deleted_bytes() > 0 || stripe.first_deleted_at_unix_ms() != 0;
+}
+
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause) {
   proto::BlockRecord absent;
   UpdateIndexes(state, block, absent, cause);
@@ -228,10 +242,12 @@ void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::Tomb
 }
 
 void PutStripe(Transaction& state, const proto::StripeRecord& stripe) {
-  state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
-  if (stripe.deleted_bytes() > 0 || stripe.first_deleted_at_unix_ms() != 0) {
-    state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+  if (IsSparse(stripe)) {
+    const std::vector<std::string> old_keys = ListStoredCompactionKeys(state, stripe.stripe_id());
+    if (old_keys.empty()) state.PutBytes(MakeKey(Table::kSparseStripe, stripe.stripe_id()));
+    UpdateCompactionIndex(state, old_keys, ListCompactionKeys(stripe));
   }
+  state.Put(MakeKey(Table::kStripe, stripe.stripe_id()), stripe);
 }
 
 std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
@@ -244,6 +260,7 @@ std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
 }
 
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe) {
+  UpdateCompactionIndex(state, ListStoredCompactionKeys(state, stripe.stripe_id()), {});
   for (const Table table : {Table::kStripe, Table::kSpareStripe, Table::kSparseStripe}) {
     state.Delete(MakeKey(table, stripe.stripe_id()));
   }
@@ -276,7 +293,7 @@ void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
     EraseBlock(state, block, cause);
   }
   if (IsStriped(block)) {
-    ReleaseStripeBytes(state, block.stripe_id(), block.length() - block.deleted_bytes());
+    ReleaseStripeBytes(state, block, block.length() - block.deleted_bytes());
   }
 }
 
@@ -297,7 +314,7 @@ void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t 
   AddHoles(state, block.block_id(), holes);
   // The version stays, so that a stream of deletes does not abort every repair of the block.
   StoreBlock(state, block, after);
-  if (IsStriped(block)) ReleaseStripeBytes(state, block.stripe_id(), SumLengths(holes));
+  if (IsStriped(block)) ReleaseStripeBytes(state, block, SumLengths(holes));
 }
 
 }  // namespace stripeline::metadata

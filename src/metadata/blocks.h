@@ -47,6 +47,15 @@ void MarkUncommittedTail(Transaction& state, const proto::OperationRecord& write
 // Returns whether a replicated block without holes awaits compaction for that reason.
 bool HasOnlyUncommittedTail(const proto::BlockRecord& block);
 
+// Return whether compaction lists a replicated block for its holes, or a stripe for any reason.
+bool IsSparse(const proto::BlockRecord& block);
+bool IsSparse(const proto::StripeRecord& stripe);
+
+inline void CountDeletedBlock(proto::StripeRecord& stripe, const proto::BlockRecord& block) {
+  stripe.set_deleted_block_count(stripe.deleted_block_count() + 1);
+  stripe.set_deleted_block_bytes(stripe.deleted_block_bytes() + block.length());
+}
+
 // Removes a block and tombstones all of its copies.
 void EraseBlock(Transaction& state, const proto::BlockRecord& block, proto::TombstoneCause cause);
 
@@ -57,7 +66,7 @@ void PutStripe(Transaction& state, const proto::StripeRecord& stripe);
 std::vector<proto::BlockRecord> ListRetiringPieces(const Transaction& state,
                                                    const proto::StripeRecord& stripe);
 
-// Removes a stripe whose pieces have been erased or turned into replicated blocks.
+// Removes a stripe whose pieces are erased, replicated blocks, or in another stripe.
 void EraseStripe(Transaction& state, const proto::StripeRecord& stripe);
 
 // Marks a live or spare copy DAMAGED. Ignores any other copy.

@@ -8,6 +8,8 @@
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/compaction_gain.h"
+#include "metadata/compaction_index.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
 #include "metadata/holes.h"
@@ -80,22 +82,100 @@ absl::Status PublishReplicas(Transaction& state, const proto::CommitCompactionRe
   return absl::OkStatus();
 }
 
+absl::StatusOr<Blocks> PrepareProtectedStripe(Transaction& state, const proto::StripeCommit& commit,
+                                              const Blocks& blocks, uint32_t max_pieces_per_rack) {
+  RETURN_IF_ERROR(CheckStripeShape(commit));
+  ASSIGN_OR_RETURN(Blocks pieces, PrepareStripe(state, commit, blocks, max_pieces_per_rack));
+  if (!std::ranges::all_of(pieces,
+                           [&](const auto& piece) { return IsFullyProtected(state, piece); })) {
+    return absl::FailedPreconditionError("a node of the new stripe is unavailable");
+  }
+  return pieces;
+}
+
 absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequest& request,
                            Blocks& blocks) {
   proto::StripeCommit commit;
   commit.set_stripe_id(request.attempt_id());
   *commit.mutable_pieces() = request.pieces();
-  RETURN_IF_ERROR(CheckStripeShape(commit));
   ASSIGN_OR_RETURN(Blocks pieces,
-                   PrepareStripe(state, commit, blocks, request.max_pieces_per_rack()));
-  if (!std::ranges::all_of(pieces,
-                           [&](const auto& piece) { return IsFullyProtected(state, piece); })) {
-    return absl::FailedPreconditionError("a node of the new stripe is unavailable");
-  }
+                   PrepareProtectedStripe(state, commit, blocks, request.max_pieces_per_rack()));
   for (int index = 0; index < kDataPieceCount; ++index) {
     ReplaceBlock(state, LoadSource(state, request.blocks(index)), blocks[index]);
   }
   StoreStripe(state, commit, blocks, pieces);
+  return absl::OkStatus();
+}
+
+// Returns the ten data blocks of the stripe that replaces `base`. Only those that it takes over are
+// striped.
+absl::StatusOr<Blocks> FillSlots(const Transaction& state,
+                                 const proto::CommitCompactionRequest& request,
+                                 const proto::StripeRecord& base, const Blocks& blocks) {
+  Blocks data_blocks = ListRetiringPieces(state, base);
+  data_blocks.resize(kDataPieceCount);
+  for (int index = 0; index < request.blocks_size(); ++index) {
+    const proto::ShortenedBlock& entry = request.blocks(index);
+    if (entry.piece_index() >= kDataPieceCount || !IsStriped(data_blocks[entry.piece_index()]) ||
+        entry.copies_size() != 1) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "expected one block with one copy for the data slot piece_index=", entry.piece_index()));
+    }
+    proto::BlockRecord& slot = data_blocks[entry.piece_index()];
+    if (slot.block_id() != entry.source_block_id() &&
+        (!slot.deleted() || std::ranges::count(base.block_ids(), entry.source_block_id()) > 0)) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("piece_index=", entry.piece_index(),
+                       " holds a live block, or its new block is in another slot"));
+    }
+    slot = blocks[index];
+  }
+  // Otherwise the release of the sources could retire `base` with the blocks that stay.
+  if (std::ranges::none_of(data_blocks,
+                           [](const auto& block) { return IsStriped(block) && !block.deleted(); })) {
+    return absl::FailedPreconditionError("the stripe would keep no live block");
+  }
+  return data_blocks;
+}
+
+// Replaces the base stripe by one that shares the files of its unchanged data blocks. The new
+// parities must match the fingerprints of all ten blocks, so a wrong old parity cannot spread.
+absl::Status PublishUpdate(Transaction& state, const proto::CommitCompactionRequest& request,
+                           const Blocks& blocks) {
+  const std::optional<proto::StripeRecord> base = state.FindStripe(request.base_stripe_id());
+  if (!base || base->compacting() || !HasCompactionIndex(state)) {
+    return absl::FailedPreconditionError(
+        "the base stripe is retired or being replicated, or the cluster's upgrade is unfinished");
+  }
+  ASSIGN_OR_RETURN(Blocks data_blocks, FillSlots(state, request, *base, blocks));
+  proto::StripeCommit commit;
+  commit.set_stripe_id(request.attempt_id());
+  for (const proto::BlockRecord& block : data_blocks) {
+    proto::VerifiedCopy& piece = *commit.add_pieces();
+    piece.set_block_id(block.block_id());
+    if (!block.copies().empty()) piece.set_copy_id(block.copies(0).copy_id());
+  }
+  for (const proto::ShortenedBlock& entry : request.blocks()) {
+    *commit.mutable_pieces(static_cast<int>(entry.piece_index())) = entry.copies(0);
+  }
+  commit.mutable_pieces()->MergeFrom(request.pieces());
+  ASSIGN_OR_RETURN(Blocks pieces, PrepareProtectedStripe(state, commit, data_blocks,
+                                                         request.max_pieces_per_rack()));
+  for (int index = 0; index < request.blocks_size(); ++index) {
+    const proto::ShortenedBlock& entry = request.blocks(index);
+    ReplaceBlock(state, LoadSource(state, entry), data_blocks[entry.piece_index()]);
+  }
+  const Blocks old_pieces = ListRetiringPieces(state, *base);
+  for (int index = 0; index < kStripePieceCount; ++index) {
+    proto::BlockRecord& piece = pieces[index];
+    if (old_pieces[index].block_id() != piece.block_id()) {
+      EraseBlock(state, old_pieces[index], proto::TOMBSTONE_STRIPE_RETIRED);
+    } else if (GetDeletedBytes(piece) > 0 && piece.first_deleted_at_unix_ms() == 0) {
+      piece.set_first_deleted_at_unix_ms(GetFirstDeleteTime(*base));
+    }
+  }
+  EraseStripe(state, *base);
+  StoreStripe(state, commit, data_blocks, pieces);
   return absl::OkStatus();
 }
 
@@ -107,13 +187,16 @@ absl::Status PublishCompaction(Transaction& state, const proto::CommitCompaction
     ASSIGN_OR_RETURN(blocks.emplace_back(), PrepareBlock(state, entry));
     ids.insert({entry.source_block_id(), blocks.back().block_id()});
   }
-  if (ids.size() != 2 * blocks.size() || (blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
+  const bool is_update = !request.base_stripe_id().empty();
+  if (ids.size() != 2 * blocks.size() ||
+      (!is_update && blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
     return absl::InvalidArgumentError(
         absl::StrCat("expected 1 or 10 distinct blocks: block_count=", blocks.size()));
   }
   if (std::ranges::all_of(blocks, &proto::BlockRecord::deleted)) {
     return absl::FailedPreconditionError("every block was deleted meanwhile");
   }
+  if (is_update) return PublishUpdate(state, request, blocks);
   return blocks.size() == 1 ? PublishReplicas(state, request, blocks.front())
                             : PublishStripe(state, request, blocks);
 }
@@ -204,34 +287,6 @@ absl::StatusOr<proto::LookupLiveRangesResponse> LookupLiveRanges(
       response_bytes += entry.ByteSizeLong();
     }
   }
-  return response;
-}
-
-absl::StatusOr<proto::ListBlocksResponse> ListSparseBlocks(
-    const Reader& state, const proto::ListSparseBlocksRequest& request) {
-  proto::ListBlocksResponse response;
-  // The tokens of the second table have a prefix, which makes them longer than an ID.
-  const std::string tail_prefix(kIdSizeBytes + 1, '\xff');
-  std::string tail_token;
-  if (request.page_token().starts_with(tail_prefix)) {
-    tail_token = request.page_token().substr(tail_prefix.size());
-  } else {
-    response.set_next_page_token(
-        state.ScanPage(MakeKey(Table::kSparseBlock), request.page_token(), request.limit(),
-                       [&](std::string_view key, std::string_view) {
-                         *response.add_blocks() = state.GetBlock(GetTrailingId(key));
-                       }));
-    if (!response.next_page_token().empty()) return response;
-  }
-  tail_token = state.ScanPage(MakeKey(Table::kTailBlock), tail_token, request.limit(),
-                              [&](std::string_view key, std::string_view) {
-                                // A writer of an earlier release leaves stale entries.
-                                const auto block = state.FindBlock(GetTrailingId(key));
-                                if (block && HasOnlyUncommittedTail(*block)) {
-                                  *response.add_blocks() = *block;
-                                }
-                              });
-  if (!tail_token.empty()) response.set_next_page_token(tail_prefix + tail_token);
   return response;
 }
 

@@ -44,6 +44,7 @@ enum class Table : char {
   kStripe = 's',           // stripe ID -> StripeRecord
   kSpareStripe = 'q',      // stripe ID -> nothing
   kSparseStripe = 'x',     // stripe ID -> nothing
+  kCompactionIndex = 'S',  // order, gain rank or Unix time, block or stripe ID -> nothing
   kQuarantine = 'Q',       // node ID, copy ID -> nothing
   kQuarantineQueue = 'Y',  // start time, node ID, copy ID -> CopyRecord
   kAttemptOutput = 'X',    // node ID, copy ID -> nothing

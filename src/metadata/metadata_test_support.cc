@@ -34,6 +34,7 @@ MetadataTest::MetadataTest() {
   lease.set_duration_ms(4000);
   Call(lease);
   Call(proto::MigrateCopyDigestsRequest());
+  Call(proto::MigrateCompactionIndexRequest());
 }
 
 absl::StatusOr<std::string> MetadataTest::Run(const proto::MetaRequest& request) {

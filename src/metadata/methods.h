@@ -118,6 +118,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(CommitRepair,      AttemptResult,            kTransaction) \
   X(CommitRepairs,     AttemptResults,           kTransaction) \
   X(ListSparseStripes, ListStripesResponse,      kScan)        \
+  X(MigrateCompactionIndex, MetaAck,             kTransaction) \
   X(ListSparseBlocks,  ListBlocksResponse,       kScan)        \
   X(LookupLiveRanges,  LookupLiveRangesResponse, kScan)        \
   X(CommitCompaction,  AttemptResult,            kTransaction) \

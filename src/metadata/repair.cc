@@ -202,7 +202,7 @@ absl::StatusOr<proto::MetaAck> SetCompacting(Transaction& state,
   RETURN_IF_ERROR(state.CheckEpoch(request.epoch()));
   if (std::optional<proto::StripeRecord> stripe = state.FindStripe(request.stripe_id())) {
     stripe->set_compacting(request.compacting());
-    state.Put(MakeKey(Table::kStripe, request.stripe_id()), *stripe);
+    PutStripe(state, *stripe);
   }
   return proto::MetaAck();
 }

@@ -92,6 +92,10 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
       std::ranges::max_element(data_blocks, {}, &proto::BlockRecord::length)->length();
   Blocks pieces;
   for (int index = 0; index < kStripePieceCount; ++index) {
+    if (index < kDataPieceCount && IsStriped(data_blocks[index])) {
+      pieces.emplace_back(data_blocks[index]).set_stripe_id(commit.stripe_id());
+      continue;
+    }
     const proto::VerifiedCopy& copy = commit.pieces(index);
     RETURN_IF_ERROR(CheckReportingNode(state, copy));
     RETURN_IF_ERROR(CheckOutsideMaintenance(state, copy.node_id()));
@@ -107,7 +111,8 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
   return pieces;
 }
 
-absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit) {
+absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit,
+ const Blocks& pieces) {
   std::set<RackId> rack_ids;
   for (int index = kDataPieceCount; index < kStripePieceCount; ++index) {
     ASSIGN_OR_RETURN(const proto::NodeRecord* node,
@@ -118,7 +123,7 @@ absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit) 
     }
   }
   std::vector<std::string_view> fingerprints;
-  for (const auto& piece : commit.pieces()) fingerprints.emplace_back(piece.fingerprint());
+  for (const auto& piece : pieces) fingerprints.emplace_back(piece.fingerprint());
   return VerifyStripeFingerprints(fingerprints);
 }
 
@@ -173,7 +178,7 @@ absl::StatusOr<Blocks> PrepareStripe(Transaction& state, const proto::StripeComm
                                      const Blocks& data_blocks, uint32_t max_pieces_per_rack) {
   ASSIGN_OR_RETURN(Blocks pieces, MakePieces(state, commit, data_blocks));
   RETURN_IF_ERROR(CheckStripeSpread(state, pieces, max_pieces_per_rack));
-  RETURN_IF_ERROR(CheckParity(state, commit));
+  RETURN_IF_ERROR(CheckParity(state, commit, pieces));
   return pieces;
 }
 
@@ -189,6 +194,7 @@ void StoreStripe(Transaction& state, const proto::StripeCommit& commit, const Bl
     if (index < kDataPieceCount) {
       stripe.set_data_bytes(stripe.data_bytes() + pieces[index].length());
       stripe.set_deleted_bytes(stripe.deleted_bytes() + GetDeletedBytes(pieces[index]));
+      if (pieces[index].deleted()) CountDeletedBlock(stripe, pieces[index]);
       int64_t unix_ms = pieces[index].first_deleted_at_unix_ms();
       if (unix_ms == 0 && GetDeletedBytes(pieces[index]) > 0) unix_ms = state.now_unix_ms();
       const int64_t earliest_unix_ms = stripe.first_deleted_at_unix_ms();

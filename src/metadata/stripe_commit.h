@@ -12,7 +12,7 @@ namespace stripeline::metadata {
 absl::Status CheckStripeShape(const proto::StripeCommit& commit);
 
 // Checks such a `commit` against its ten `data_blocks`, and returns the 14 records that it would
-// store.
+// store. A data block that is striped keeps its piece index and its copies, and needs no report.
 absl::StatusOr<std::vector<proto::BlockRecord>> PrepareStripe(
     Transaction& state, const proto::StripeCommit& commit,
     const std::vector<proto::BlockRecord>& data_blocks, uint32_t max_pieces_per_rack);

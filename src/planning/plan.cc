@@ -59,6 +59,12 @@ InputMatrix ComputeOutputCoefficients(const Plan& plan) {
       case PlanKind::kCopy:
         matrix[row] = {1};
         break;
+      case PlanKind::kUpdate:
+        std::ranges::transform(source_indexes, matrix[row].begin(), [&](int index) {
+          return index < kDataPieceCount ? GetParityCoefficients(static_cast<int>(row))[index]
+                                         : static_cast<uint8_t>(index == piece_index);
+        });
+        break;
     }
   }
   return matrix;

@@ -32,6 +32,7 @@ enum class PlanKind : uint8_t {
   kEncode,  // Inputs are pieces 0 to 9 and outputs pieces 10 to 13, in order.
   kDecode,  // Any ten pieces give one to four others.
   kCopy,    // One input; each of one to four outputs is a copy of it.
+  kUpdate,  // Pieces 10 to 13, and the old and new block of each changed slot, give new parities.
 };
 
 struct PlanInput {

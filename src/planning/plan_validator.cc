@@ -22,7 +22,9 @@ bool IsHolder(const PlanInput& input, NodeId node) {
 
 absl::Status ValidateCounts(const Plan& plan) {
   const bool is_encode = plan.kind == PlanKind::kEncode;
-  if (plan.inputs.size() == (plan.kind == PlanKind::kCopy ? 1 : kStripeBlockCount) &&
+  const size_t max_input_count = plan.kind == PlanKind::kCopy ? 1 : kStripeBlockCount;
+  const size_t min_input_count = plan.kind == PlanKind::kUpdate ? 1 : max_input_count;
+  if (plan.inputs.size() >= min_input_count && plan.inputs.size() <= max_input_count &&
       plan.outputs.size() >= (is_encode ? kStripeParityCount : 1) &&
       plan.outputs.size() <= kStripeParityCount &&
       plan.kept.size() == (is_encode ? kStripeBlockCount : 0) && !plan.steps.empty() &&
@@ -35,7 +37,7 @@ absl::Status ValidateCounts(const Plan& plan) {
 }
 
 absl::Status ValidatePieceIndexes(const Plan& plan) {
-  if (plan.kind == PlanKind::kCopy) return absl::OkStatus();
+  if (plan.kind == PlanKind::kCopy || plan.kind == PlanKind::kUpdate) return absl::OkStatus();
   uint32_t seen = 0;
   for (size_t position = 0; position < plan.inputs.size() + plan.outputs.size(); ++position) {
     const size_t piece_index = position < plan.inputs.size()
@@ -66,7 +68,8 @@ absl::Status ValidateNodesAndLengths(const Plan& plan, const Topology& topology)
       return MakeError("unknown output node: piece_index=%d node=%d", output.piece_index,
                        output.node);
     }
-    if (plan.kind == PlanKind::kDecode ? output.length > max_length : output.length != max_length) {
+    const bool may_be_shorter = plan.kind == PlanKind::kDecode || plan.kind == PlanKind::kUpdate;
+    if (may_be_shorter ? output.length > max_length : output.length != max_length) {
       return MakeError("output length does not fit the inputs: length=%d max_input_length=%d",
                        output.length, max_length);
     }
@@ -220,6 +223,7 @@ absl::Status ValidateAllRules(const Plan& plan, const Topology& topology, int ma
   for (size_t row = 0; row < plan.outputs.size(); ++row) {
     RETURN_IF_ERROR(ValidateCoverage(plan, row));
   }
+  if (plan.kind == PlanKind::kUpdate) return absl::OkStatus();
   return plan.kind == PlanKind::kEncode
              ? ValidateEncodePlacement(plan, topology, max_pieces_per_rack)
              : ValidateRepairPlacement(plan);

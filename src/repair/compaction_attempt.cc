@@ -5,7 +5,9 @@
 #include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
 #include "packing/block_origin.h"
+#include "packing/parity_manifest.h"
 #include "packing/trailer.h"
+#include "planning/update_planner.h"
 #include "repair/repair_step.h"
 
 namespace stripeline {
@@ -17,16 +19,34 @@ Id GenerateId(const std::function<RawId()>& generate_id) {
   return Id(id.high, id.low);
 }
 
+InputBinding BindPiece(const proto::BlockRecord& piece) {
+  const proto::BlockCopy& copy = *FindLiveCopy(piece);
+  return {.block_id = *BlockId::FromBytes(piece.block_id()),
+          .crc32c = piece.crc32c(),
+          .copy_ids = {*CopyId::FromBytes(copy.copy_id())},
+          .disk_indexes = {static_cast<uint8_t>(copy.disk_index())}};
+}
+
+// Without the checksum and the disk, which the node reports.
+InputBinding BindOutput(const proto::OutputCopy& output) {
+  return {.block_id = *BlockId::FromBytes(output.block_id()),
+          .copy_ids = {*CopyId::FromBytes(output.copy_id())}};
+}
+
+StoredBlock LocatePiece(const proto::BlockRecord& piece) {
+  return {.length = piece.length(), .node = FindLiveCopy(piece)->node_id()};
+}
+
 }  // namespace
 
 absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
-    const proto::LookupLiveRangesResponse& blocks, const PlanningContext& context,
+    const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks, const PlanningContext& context,
     const std::function<RawId()>& generate_id) {
   CompactionAttempt attempt;
   attempt.ids_.stripe_id = GenerateId<StripeId>(generate_id);
   attempt.commit_.set_attempt_id(attempt.ids_.stripe_id.ToBytes());
   attempt.commit_.set_max_pieces_per_rack(context.max_pieces_per_rack);
-  const bool is_stripe = blocks.blocks_size() == kDataPieceCount;
+  const bool is_stripe = inputs.base_stripe || blocks.blocks_size() == kDataPieceCount;
   for (const proto::LiveBlock& source : blocks.blocks()) {
     const proto::BlockRecord& block = source.block();
     if (source.live_runs().empty() || IsStriped(block) != is_stripe ||
@@ -35,7 +55,16 @@ absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
     }
     RETURN_IF_ERROR(attempt.AddBlock(source, generate_id));
   }
-  if (is_stripe) RETURN_IF_ERROR(attempt.PlanNewStripe(context, generate_id));
+  if (!is_stripe) return attempt;
+  for (OutputBinding& parity : attempt.ids_.parities) {
+    parity = {.block_id = GenerateId<BlockId>(generate_id),
+              .copy_id = GenerateId<CopyId>(generate_id)};
+  }
+  if (inputs.base_stripe) {
+    attempt.PlanUpdate(inputs, *context.topology);
+  } else {
+    RETURN_IF_ERROR(attempt.PlanNewStripe(context, generate_id));
+  }
   return attempt;
 }
 
@@ -69,34 +98,63 @@ absl::Status CompactionAttempt::AddBlock(const proto::LiveBlock& source,
 absl::Status CompactionAttempt::PlanNewStripe(const PlanningContext& context,
                                               const std::function<RawId()>& generate_id) {
   StripeBlocks blocks;
-  std::vector<InputBinding> inputs;
   for (const Shortening& shortening : shortenings_) {
     const proto::OutputCopy& output = shortening.request.output();
     blocks.at(shortening.block_index).length = static_cast<uint32_t>(output.length());
     blocks.at(shortening.block_index).holders[0] = shortening.node;
-    inputs.push_back({.block_id = *BlockId::FromBytes(output.block_id()),
-                      .copy_ids = {*CopyId::FromBytes(output.copy_id())},
-                      .move_copy_id = GenerateId<CopyId>(generate_id)});
-  }
-  for (OutputBinding& parity : ids_.parities) {
-    parity = {.block_id = GenerateId<BlockId>(generate_id),
-              .copy_id = GenerateId<CopyId>(generate_id)};
+    inputs_.emplace_back(BindOutput(output)).move_copy_id = GenerateId<CopyId>(generate_id);
   }
   // Minimizes bytes. The fastest plan for one stripe may carry four rows through every holder's
   // rack.
   PlanningContext byte_context = context;
   byte_context.peak_weight = 0;
-  ASSIGN_OR_RETURN(Plan plan,
-                   PlanStripe(Strategy::kAuto, blocks, byte_context, generate_id().high));
-  stripe_.emplace(ids_, JobId(), std::move(plan), std::move(inputs));
+  byte_context.keeps_rack_margin = true;
+  ASSIGN_OR_RETURN(plan_, PlanStripe(Strategy::kAuto, blocks, byte_context, generate_id().high));
   return absl::OkStatus();
+}
+
+void CompactionAttempt::PlanUpdate(const CompactionInputs& inputs, const Topology& topology) {
+  const std::vector<proto::BlockRecord>& pieces = inputs.base_stripe->blocks;
+  commit_.set_base_stripe_id(inputs.base_stripe->id());
+  data_blocks_.assign(pieces.begin(), pieces.begin() + kDataPieceCount);
+  std::array<StoredBlock, kStripeParityCount> parities;
+  for (size_t row = 0; row < kStripeParityCount; ++row) {
+    parities[row] = LocatePiece(pieces[kDataPieceCount + row]);
+    inputs_.push_back(BindPiece(pieces[kDataPieceCount + row]));
+  }
+  std::vector<SlotChange> changes;
+  for (const Shortening& shortening : shortenings_) {
+    const proto::OutputCopy& output = shortening.request.output();
+    const uint8_t piece_index = inputs.piece_indexes[shortening.block_index];
+    commit_.mutable_blocks(shortening.block_index)->set_piece_index(piece_index);
+    changes.push_back({.piece_index = piece_index,
+                       .old_block = LocatePiece(pieces[piece_index]),
+                       .new_block = {.length = output.length(), .node = shortening.node}});
+    inputs_.insert(inputs_.end(), {BindPiece(pieces[piece_index]), BindOutput(output)});
+    data_blocks_[piece_index].set_block_id(output.block_id());
+    data_blocks_[piece_index].set_length(output.length());
+  }
+  plan_ = PlanStripeUpdate(parities, changes,
+                           std::ranges::max(data_blocks_, {}, &proto::BlockRecord::length).length(),
+                           topology);
+}
+
+PlanBindings CompactionAttempt::GetBindings() const {
+  PlanBindings bindings{.inputs = inputs_, .outputs = {ids_.parities.begin(), ids_.parities.end()}};
+  if (data_blocks_.empty()) return bindings;
+  uint32_t piece_index = kDataPieceCount;
+  for (OutputBinding& parity : bindings.outputs) {
+    parity.trailer = EncodeTrailer(TrailerKind::kParity, parity.block_id.ToBytes(),
+                                   MakeParityManifest(data_blocks_, piece_index++));
+  }
+  return bindings;
 }
 
 proto::OpenAttemptsRequest CompactionAttempt::MakeOpenRequest(uint64_t epoch) const {
   proto::OpenAttemptsRequest request;
   request.set_epoch(epoch);
   proto::OpenAttemptsRequest::Attempt& entry = *request.add_attempts();
-  if (stripe_) entry = stripe_->MakeOpenEntry();
+  if (plan_) entry = MakeStripeAttempt().MakeOpenEntry();
   entry.set_attempt_id(id());
   entry.clear_input_block_ids();  // They do not exist before the commit.
   for (const Shortening& shortening : shortenings_) {
@@ -107,26 +165,29 @@ proto::OpenAttemptsRequest CompactionAttempt::MakeOpenRequest(uint64_t epoch) co
 
 void CompactionAttempt::AddShortenedCopy(const Shortening& shortening,
                                          const proto::ShortenCopyResponse& response) {
-  *commit_.mutable_blocks(shortening.block_index)->add_copies() = MakeVerifiedCopy(
-      shortening.request.output(), shortening.node, response.incarnation(), response.report());
-  if (!stripe_) return;
-  std::vector<InputBinding> inputs = stripe_->bindings().inputs;
-  inputs.at(shortening.block_index).crc32c = response.report().crc32c();
-  inputs.at(shortening.block_index).disk_indexes[0] = response.report().disk_index();
-  stripe_ = StripeAttempt(ids_, JobId(), stripe_->plan(), std::move(inputs));
+  const proto::OutputCopy& output = shortening.request.output();
+  proto::ShortenedBlock& block = *commit_.mutable_blocks(shortening.block_index);
+  *block.add_copies() =
+      MakeVerifiedCopy(output, shortening.node, response.incarnation(), response.report());
+  if (!plan_) return;
+  InputBinding& input =
+      *std::ranges::find(inputs_, BindOutput(output).block_id, &InputBinding::block_id);
+  input.crc32c = response.report().crc32c();
+  input.disk_indexes[0] = response.report().disk_index();
+  if (!data_blocks_.empty()) data_blocks_[block.piece_index()].set_crc32c(input.crc32c);
 }
 
 proto::CommitCompactionRequest CompactionAttempt::MakeCommit(uint64_t epoch,
                                                              PlanResult result) const {
   proto::CommitCompactionRequest request = commit_;
   request.set_epoch(epoch);
-  if (std::optional<StripeAttempt> stripe = stripe_) {
-    proto::AttemptResult opened;
-    opened.set_state(proto::OPERATION_OPEN);
-    stripe->OnOpenResult(opened);
-    stripe->OnRunResult(std::move(result));
-    *request.mutable_pieces() = stripe->MakeCommit().pieces();
-  }
+  if (!plan_) return request;
+  StripeAttempt stripe = MakeStripeAttempt();
+  proto::AttemptResult opened;
+  opened.set_state(proto::OPERATION_OPEN);
+  stripe.OnOpenResult(opened);
+  stripe.OnRunResult(std::move(result));
+  *request.mutable_pieces() = stripe.MakeCommit().pieces();
   return request;
 }
 

@@ -9,14 +9,22 @@
 #include "planning/planner.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
+#include "repair/protection_group.h"
 
 namespace stripeline {
 
-// One attempt to replace a replicated block, or ten blocks of sparse stripes, by shortened ones:
+// One replicated block, ten blocks for a new stripe, or the new blocks of some slots of a stripe.
+struct CompactionInputs {
+  std::vector<std::string> block_ids;
+  std::optional<ProtectionGroup> base_stripe;
+  std::vector<uint8_t> piece_indexes;  // With `base_stripe`: parallel to `block_ids`.
+};
+
+// One attempt to replace blocks by shortened ones:
 //
 //   1. Send MakeOpenRequest().
 //   2. Send each of shortenings() to its node, and pass the response to AddShortenedCopy().
-//   3. If there is a stripe(), run its plan, which encodes the shortened blocks.
+//   3. If there is a plan(), run it with GetBindings(). It computes the parities.
 //   4. Send MakeCommit(). After any failure, abort id().
 //
 // The old blocks protect the bytes until the commit, and deletes may continue meanwhile.
@@ -28,16 +36,17 @@ class CompactionAttempt {
     proto::ShortenCopyRequest request;
   };
 
-  // `blocks` has one replicated block or ten striped ones. Returns FailedPrecondition if one has
-  // been deleted or lacks a copy, or the planner's error.
-  static absl::StatusOr<CompactionAttempt> Create(const proto::LookupLiveRangesResponse& blocks,
+  // `blocks` are those of `inputs`. Returns FailedPrecondition if one has been deleted or lacks a
+  // copy, or the planner's error.
+  static absl::StatusOr<CompactionAttempt> Create(const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks,
                                                   const PlanningContext& context,
                                                   const std::function<RawId()>& generate_id);
 
   const std::string& id() const { return commit_.attempt_id(); }
   const std::vector<Shortening>& shortenings() const { return shortenings_; }
-  // Null for a replicated block. Its bindings are complete after step 2.
-  const StripeAttempt* stripe() const { return stripe_ ? &*stripe_ : nullptr; }
+  // Null for a replicated block.
+  const Plan* plan() const { return plan_ ? &*plan_ : nullptr; }
+  PlanBindings GetBindings() const;
   // The sum of the new blocks' lengths.
   uint64_t rewritten_bytes() const { return rewritten_bytes_; }
 
@@ -50,12 +59,17 @@ class CompactionAttempt {
   absl::Status AddBlock(const proto::LiveBlock& source, const std::function<RawId()>& generate_id);
   absl::Status PlanNewStripe(const PlanningContext& context,
                              const std::function<RawId()>& generate_id);
+  void PlanUpdate(const CompactionInputs& inputs, const Topology& topology);
+  StripeAttempt MakeStripeAttempt() const { return {ids_, JobId(), *plan_, inputs_}; }
 
   proto::CommitCompactionRequest commit_;
   std::vector<Shortening> shortenings_;
   uint64_t rewritten_bytes_ = 0;
   AttemptIds ids_;
-  std::optional<StripeAttempt> stripe_;
+  std::optional<Plan> plan_;
+  std::vector<InputBinding> inputs_;  // Of `plan_`.
+  // For an update: the ten data blocks of the new stripe.
+  std::vector<proto::BlockRecord> data_blocks_;
 };
 
 }  // namespace stripeline

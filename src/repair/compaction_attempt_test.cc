@@ -26,7 +26,7 @@ class CompactionTest : public MetadataTest {
     proto::LookupLiveRangesRequest lookup;
     lookup.add_block_ids(packed_.id());
     CompactionAttempt attempt =
-        CompactionAttempt::Create(Call(lookup), {}, RawId::Generate).value();
+        CompactionAttempt::Create({}, Call(lookup), {}, RawId::Generate).value();
     Call(attempt.MakeOpenRequest(kEpoch));
     for (const CompactionAttempt::Shortening& shortening : attempt.shortenings()) {
       const proto::ShortenCopyRequest& request = shortening.request;

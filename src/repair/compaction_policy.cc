@@ -9,7 +9,9 @@
 #include "coding/piece_limits.h"
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
+#include "metadata/compaction_gain.h"
 #include "placement/placement.h"
+#include "planning/stripe_layout.h"
 
 namespace stripeline {
 namespace {
@@ -17,6 +19,8 @@ namespace {
 // A block this much shorter than a stripe's longest is taken only for lack of others: its padding
 // would stay on the disks, whereas moving a block off a crowded node or rack is paid once.
 constexpr double kMinLengthRatio = 0.8;
+// Bounds the search for each block of a new stripe.
+constexpr size_t kMaxCandidateCount = 300;
 constexpr uint64_t kMaxTrailerBytes = kMiB;
 // No old stripe may be freed before the last new one is committed, so beyond the first new stripe
 // the shortened blocks get half of a node's free space, and the parities the rest.
@@ -37,12 +41,6 @@ bool HasDeletedFraction(uint64_t deleted_bytes, uint64_t bytes, double fraction)
   return static_cast<double>(deleted_bytes) >= fraction * static_cast<double>(bytes);
 }
 
-// Version 0.1.0 did not record the time of a delete.
-int64_t GetFirstDeleteTime(const proto::StripeRecord& stripe) {
-  return stripe.first_deleted_at_unix_ms() != 0 ? stripe.first_deleted_at_unix_ms()
-                                                : stripe.committed_at_unix_ms();
-}
-
 // Returns the stripe's live blocks, or none if one of them cannot be shortened now.
 std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& topology) {
   std::vector<Member> members;
@@ -52,8 +50,7 @@ std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& t
     members.push_back(
         {.block = &piece,
          .live_bytes = piece.length() - GetDeletedBytes(piece),
-         .node = std::ranges::find(piece.copies(), proto::COPY_LIVE, &proto::BlockCopy::state)
-                     ->node_id()});
+         .node = FindLiveCopy(piece)->node_id()});
   }
   return members;
 }
@@ -83,30 +80,47 @@ std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
   return chosen;
 }
 
+// Lower is better. A stripe of five pairs is cheap to repair: each of its main racks has room for
+// a parity. `candidate_count` blocks in `rack` could join the stripe.
+int RankRack(const StripeLayout& layout, RackId rack, size_t candidate_count) {
+  const int piece_count = layout.CountPieces(rack);
+  if (piece_count == 1) return 0;
+  if (piece_count == 0 && layout.racks().size() < kMainRackCount) return candidate_count > 1 ? 1 : 2;
+  if (piece_count == 2 && layout.GetMaxPieceCount() == 2) return 3;
+  return 4 + piece_count;
+}
+
 // Removes the longest of `members`, which are in descending length, and nine that suit it.
 std::vector<std::string> TakeGroup(std::list<Member>& members, const Topology& topology,
                                    int max_pieces_per_rack) {
   const double min_bytes = kMinLengthRatio * static_cast<double>(members.front().live_bytes);
+  const auto is_short = [&](const Member& member) {
+    return static_cast<double>(member.live_bytes) < min_bytes;
+  };
+  const auto candidates = [&] { return members | std::views::take(kMaxCandidateCount); };
+  std::vector<size_t> candidate_counts(topology.rack_count());
+  for (const Member& member : candidates()) {
+    if (!is_short(member)) ++candidate_counts[topology.rack_of(member.node)];
+  }
   std::vector<std::string> block_ids;
   std::vector<NodeId> nodes;
-  // The new parities are computed in one rack, so its blocks cross no uplink.
+  StripeLayout layout(topology);
   const auto rank_member = [&](const Member& member) {
-    const int rack_count =
-        static_cast<int>(CountNodesInRack(topology, nodes, topology.rack_of(member.node)));
-    const bool needs_move =
-        std::ranges::count(nodes, member.node) > 0 || rack_count >= max_pieces_per_rack;
-    const bool is_short = static_cast<double>(member.live_bytes) < min_bytes;
-    const bool saves_crossing = !is_short && rack_count + 1 < max_pieces_per_rack &&
-                                std::cmp_equal(rack_count, CountMaxNodesInRack(topology, nodes));
-    return std::tuple(is_short, needs_move && !is_short, !saves_crossing);
+    if (is_short(member)) return std::tuple(true, false, 0);
+    const RackId rack = topology.rack_of(member.node);
+    const bool needs_move = std::ranges::count(nodes, member.node) > 0 ||
+                            layout.CountPieces(rack) >= max_pieces_per_rack;
+    return std::tuple(false, needs_move, RankRack(layout, rack, candidate_counts[rack]));
   };
-  while (block_ids.size() < kDataPieceCount) {
-    const auto member = std::ranges::min_element(members, {}, rank_member);
+  for (auto member = members.begin(); true;) {
     block_ids.push_back(member->block->block_id());
     nodes.push_back(member->node);
+    layout.AddPiece(topology.rack_of(member->node));
     members.erase(member);
+    if (block_ids.size() == kDataPieceCount) return block_ids;
+    const auto range = candidates();
+    member = std::ranges::min_element(range, {}, rank_member).base();
   }
-  return block_ids;
 }
 
 }  // namespace
@@ -119,6 +133,11 @@ bool CompactionPolicy::IsDue(const proto::BlockRecord& block, int64_t now_unix_m
 bool CompactionPolicy::IsDue(const proto::StripeRecord& stripe, int64_t now_unix_ms) const {
   return HasDeletedFraction(stripe.deleted_bytes(), stripe.data_bytes(), threshold) ||
          IsOverdue(*this, GetFirstDeleteTime(stripe), now_unix_ms);
+}
+
+bool CompactionPolicy::ShouldReuseSlots(const proto::StripeRecord& stripe) const {
+  const double gain = GetSlotReuseGain(stripe);
+  return gain > 0 && gain >= threshold;
 }
 
 bool CompactionPolicy::ShouldReplicate(const proto::StripeRecord& stripe,

@@ -17,6 +17,7 @@ namespace stripeline {
 
 struct CompactionPolicy {
   // A stripe or replicated block is compacted once this fraction of its data bytes is deleted.
+  // Slots are reused where that costs no more for each freed byte.
   double threshold = 0.2;
   // Bounds how long deleted bytes stay on the disks. Off by default, because one deleted photo then
   // rewrites its whole stripe. Set it if deletion has a legal deadline. See journal/compaction.md.
@@ -24,6 +25,8 @@ struct CompactionPolicy {
 
   bool IsDue(const proto::BlockRecord& block, int64_t now_unix_ms) const;
   bool IsDue(const proto::StripeRecord& stripe, int64_t now_unix_ms) const;
+  // Whether other blocks should take the slots of the stripe's deleted ones. See slot_reuse.h.
+  bool ShouldReuseSlots(const proto::StripeRecord& stripe) const;
   // Whether a stripe whose blocks find no new stripe should become replicated blocks.
   bool ShouldReplicate(const proto::StripeRecord& stripe, int64_t now_unix_ms) const;
 };

@@ -11,29 +11,39 @@ constexpr double kShareStep = 0.02;
 
 }  // namespace
 
-void RepairShares::CountUrgentPlan(std::span<const Flow> flows, int count) {
-  urgent_flow_counts_.resize(std::max(urgent_flow_counts_.size(), topology_->link_id_limit()));
+void RepairShares::CountPlan(std::span<const Flow> flows, ShareClaim claim, int count) {
+  if (claim == ShareClaim::kBase) return;
+  links_.resize(topology_->link_id_limit());
   for (const Flow& flow : flows) {
-    topology_->VisitPath(flow.source, flow.destination,
-                         [&](LinkId link) { urgent_flow_counts_[link] += count; });
+    topology_->VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      (claim == ShareClaim::kUrgent ? links_[link].urgent : links_[link].idle).flow_count += count;
+    });
   }
 }
 
-void RepairShares::UpdateLoads(absl::FunctionRef<double(LinkId)> get_other_rate) {
-  urgent_shares_.resize(topology_->link_id_limit(), options_.base_share);
+void RepairShares::UpdateLoads(absl::FunctionRef<LinkLoad(LinkId)> get_load) {
+  links_.resize(topology_->link_id_limit());
+  const auto limit_share = [&](double share) {
+    return std::min(std::floor(share / kShareStep) * kShareStep, options_.urgent_share);
+  };
   for (const LinkId link : topology_->links()) {
     if (GetLinkKind(link) == LinkKind::kDisk) continue;
-    const double free_share =
-        options_.headroom_fraction - (get_other_rate(link) / topology_->link_rate(link));
-    urgent_shares_[link] = std::clamp(std::floor(free_share / kShareStep) * kShareStep,
-                                      options_.base_share, options_.urgent_share);
+    const auto [customer_rate, archival_rate] = get_load(link);
+    const double rate = topology_->link_rate(link);
+    const double free_share = options_.headroom_fraction - ((customer_rate + archival_rate) / rate);
+    const double idle_share = (topology_->link_cap(link) - archival_rate) / rate;
+    links_[link].urgent.share = limit_share(free_share);
+    links_[link].idle.share = limit_share(std::min(free_share, options_.base_share + idle_share));
   }
 }
 
 double RepairShares::GetShare(LinkId link) const {
-  const bool is_urgent = link < std::min(urgent_flow_counts_.size(), urgent_shares_.size()) &&
-                         urgent_flow_counts_[link] > 0;
-  return is_urgent ? urgent_shares_[link] : options_.base_share;
+  double share = options_.base_share;
+  if (link >= links_.size()) return share;
+  for (const ClaimedShare& claimed : {links_[link].idle, links_[link].urgent}) {
+    if (claimed.flow_count > 0) share = std::max(share, claimed.share);
+  }
+  return share;
 }
 
 }  // namespace stripeline

@@ -10,9 +10,15 @@
 
 namespace stripeline {
 
-// The share that each link offers to repair, drain and compaction: the base share or, while an
-// urgent plan needs the link, what customers and archival leave, up to the urgent share. See
-// journal/urgent-repair.md. Not thread-safe. `topology` must outlive it.
+// What a plan may take beyond the base share, as far as customers and archival leave it.
+enum class ShareClaim : uint8_t {
+  kBase,    // Nothing.
+  kIdle,    // What archival leaves of its own share, up to the urgent share in all.
+  kUrgent,  // The urgent share, because it restores redundancy.
+};
+
+// The share that each link offers to repair, drain and compaction: the highest that a plan which
+// needs the link claims. See journal/urgent-repair.md. Not thread-safe. `topology` must outlive it.
 class RepairShares {
  public:
   struct Options {
@@ -24,20 +30,31 @@ class RepairShares {
   RepairShares(const Topology& topology, Options options)
       : topology_(&topology), options_(options) {}
 
-  // Adds (count = 1) or removes (count = -1) an urgent plan that waits or runs.
-  void CountUrgentPlan(std::span<const Flow> flows, int count);
-  // `get_other_rate` returns the bytes per second of customers and archival.
-  void UpdateLoads(absl::FunctionRef<double(LinkId)> get_other_rate);
+  struct LinkLoad {
+    double customer_rate = 0;
+    double archival_rate = 0;
+  };
+
+  // Adds (count = 1) or removes (count = -1) a plan that waits or runs.
+  void CountPlan(std::span<const Flow> flows, ShareClaim claim, int count);
+  void UpdateLoads(absl::FunctionRef<LinkLoad(LinkId)> get_load);
 
   double GetShare(LinkId link) const;
   const Options& options() const { return options_; }
 
  private:
+  struct ClaimedShare {
+    int flow_count = 0;
+    double share = 0;
+  };
+  struct LinkShares {
+    ClaimedShare idle;
+    ClaimedShare urgent;
+  };
+
   const Topology* topology_;
   Options options_;
-  // By LinkId.
-  std::vector<int> urgent_flow_counts_;
-  std::vector<double> urgent_shares_;
+  std::vector<LinkShares> links_;  // By LinkId.
 };
 
 }  // namespace stripeline

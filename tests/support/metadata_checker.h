@@ -9,6 +9,7 @@
 #include <string>
 
 #include "metadata/block_copies.h"
+#include "metadata/compaction_index.h"
 #include "metadata/copy_digest.h"
 #include "metadata/holes.h"
 #include "metadata/object_codec.h"
@@ -42,6 +43,7 @@ class ConsistencyChecker {
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
              "wrong entries in table " + prefix);
     }
+    if (HasCompactionIndex(state_)) CheckCompactionIndex();
     CheckDigests();
     CheckPins();
     CheckCounters();
@@ -208,6 +210,30 @@ class ConsistencyChecker {
            "a stripe without deleted bytes does not have the earliest delete time of its blocks");
     if (deleted_bytes > 0 || !tail_times.empty())
       ExpectKey(Table::kSparseStripe, stripe.stripe_id());
+  }
+
+  void CheckCompactionIndex() {
+    std::set<std::string> expected;
+    const auto add_keys = [&](const auto& record) {
+      std::ranges::move(ListCompactionKeys(record), std::inserter(expected, expected.end()));
+    };
+    std::ranges::for_each(state_.List<proto::BlockRecord>(MakeKey(Table::kBlock)), add_keys);
+    for (const auto& stripe : state_.List<proto::StripeRecord>(MakeKey(Table::kStripe))) {
+      add_keys(stripe);
+      uint32_t count = 0;
+      uint64_t bytes = 0;
+      for (const std::string& block_id : stripe.block_ids()) {
+        if (const auto piece = state_.FindBlock(block_id); piece && piece->deleted()) {
+          ++count;
+          bytes += piece->length();
+        }
+      }
+      Expect(count == stripe.deleted_block_count() && bytes == stripe.deleted_block_bytes(),
+             "wrong deleted_block_count or deleted_block_bytes");
+    }
+    const std::string prefix = MakeKey(Table::kCompactionIndex);
+    Expect(std::ranges::equal(state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX), expected),
+           "wrong entries in the compaction index");
   }
 
   void CheckCopy(const proto::CopyRecord& copy) {
