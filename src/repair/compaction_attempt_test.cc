@@ -2,6 +2,7 @@
 
 #include "coding/fingerprint.h"
 #include "metadata/block_copies.h"
+#include "metadata/copy_messages.h"
 #include "metadata/packed_block_test_support.h"
 #include "packing/block_origin.h"
 
@@ -9,6 +10,16 @@ namespace stripeline::metadata {
 namespace {
 
 using testing::HasSubstr;
+
+proto::CopyReport MakeCopyReport(std::string_view payload) {
+  PieceDigester digester;
+  digester.Update(payload);
+  proto::CopyReport report;
+  report.set_length(digester.length());
+  report.set_crc32c(digester.crc32c());
+  report.set_fingerprint(digester.GetFingerprint());
+  return report;
+}
 
 // One sealed block with the objects "a" to "d", of which "b" is deleted.
 class CompactionTest : public MetadataTest {
@@ -21,12 +32,15 @@ class CompactionTest : public MetadataTest {
     DeleteObject("b");
   }
 
+  proto::CommitCompactionRequest ShortenBlock() { return RunAttempt({.block_ids = {packed_.id()}}); }
+
   // Opens an attempt, plays its nodes and returns its commit.
-  proto::CommitCompactionRequest ShortenBlock() {
+  proto::CommitCompactionRequest RunAttempt(const CompactionInputs& inputs) {
     proto::LookupLiveRangesRequest lookup;
-    lookup.add_block_ids(packed_.id());
+    lookup.mutable_block_ids()->Add(inputs.block_ids.begin(), inputs.block_ids.end());
     CompactionAttempt attempt =
-        CompactionAttempt::Create({}, Call(lookup), {}, RawId::Generate).value();
+        CompactionAttempt::Create(inputs, Call(lookup), {.topology = &topology_}, RawId::Generate)
+            .value();
     Call(attempt.MakeOpenRequest(kEpoch));
     for (const CompactionAttempt::Shortening& shortening : attempt.shortenings()) {
       const proto::ShortenCopyRequest& request = shortening.request;
@@ -35,16 +49,35 @@ class CompactionTest : public MetadataTest {
       for (const ByteRange& range : ranges) {
         payload += payloads_.at(request.source().block_id()).substr(range.begin, range.length());
       }
-      PieceDigester digester;
-      digester.Update(payloads_[request.output().block_id()] = payload + request.trailer());
       proto::ShortenCopyResponse response;
       response.set_incarnation(1);
-      response.mutable_report()->set_length(digester.length());
-      response.mutable_report()->set_crc32c(digester.crc32c());
-      response.mutable_report()->set_fingerprint(digester.GetFingerprint());
+      *response.mutable_report() =
+          MakeCopyReport(payloads_[request.output().block_id()] = payload + request.trailer());
       attempt.AddShortenedCopy(shortening, response);
     }
-    return attempt.MakeCommit(kEpoch, {});
+    return attempt.MakeCommit(kEpoch, attempt.plan() == nullptr
+                                          ? PlanResult()
+                                          : RunPlan(*attempt.plan(), attempt.GetBindings()));
+  }
+
+  PlanResult RunPlan(const Plan& plan, const PlanBindings& bindings) {
+    std::vector<std::string_view> sources;
+    for (const InputBinding& input : bindings.inputs) {
+      sources.emplace_back(payloads_.at(input.block_id.ToBytes()));
+    }
+    const InputMatrix coefficients = ComputeOutputCoefficients(plan);
+    PlanResult result;
+    for (size_t row = 0; row < plan.outputs.size(); ++row) {
+      proto::OutputCopy output;
+      output.set_block_id(bindings.outputs[row].block_id.ToBytes());
+      output.set_copy_id(bindings.outputs[row].copy_id.ToBytes());
+      const std::string& payload = payloads_[output.block_id()] = CombinePieces(
+          std::span(coefficients[row]).first(sources.size()), sources, plan.outputs[row].length);
+      output.set_length(payload.size());
+      result.copies.push_back(
+          MakeVerifiedCopy(output, plan.outputs[row].node, 1, MakeCopyReport(payload)));
+    }
+    return result;
   }
 
   std::string ReadObject(const std::string& key) {
@@ -64,6 +97,8 @@ class CompactionTest : public MetadataTest {
     return Call(request).adopted_count();
   }
 
+  Topology topology_ = *BuildTopology(
+      {{.count = 6, .nodes_per_rack = kNodesPerRack, .node_rate = 1e8, .uplink_rate = 1e7}});
   TestPackedBlock packed_{OpenObject("unused", {"payload"})};
   std::map<std::string, std::string> payloads_;  // By block ID.
 };
@@ -116,6 +151,111 @@ TEST_F(CompactionTest, AShortenedFileReplacesOnlyAnUnreadableBlock) {
   }
   EXPECT_EQ(CountBlockCopies(LookUp("c").blocks(0), proto::COPY_LIVE), kLiveReplicaCount);
   EXPECT_EQ(ReadObject("c"), "third");
+}
+
+// Also a stripe of the objects "0" to "9", of which "3" and "7" are deleted, and a donor with the
+// same nodes and bytes, whose objects are "donor0" to "donor9".
+class StripeUpdateTest : public CompactionTest {
+ protected:
+  StripeUpdateTest() {
+    donor_id_ = AddStripe();
+    for (int index = 0; index < kDataPieceCount; ++index) RenameToDonor(std::to_string(index));
+    base_id_ = AddStripe();
+    DeleteObject("3");
+    DeleteObject("7");
+    PurgeAllTombstones();
+  }
+
+  std::string AddStripe() {
+    std::string stripe_id = CommitStripe();
+    std::vector<std::string_view> sources;
+    for (int index = 0; index < kStripePieceCount; ++index) {
+      const proto::BlockRecord piece = GetPiece(stripe_id, index);
+      std::string& payload = payloads_[piece.block_id()];
+      if (index < kDataPieceCount) {
+        sources.emplace_back(payload.assign(piece.length(), static_cast<char>('a' + index)));
+      } else {
+        payload = CombinePieces(GetParityCoefficients(index - kDataPieceCount), sources,
+                                piece.length());
+      }
+    }
+    return stripe_id;
+  }
+
+  // CommitStripe always writes the same keys.
+  void RenameToDonor(const std::string& key) {
+    store_.Put(MakeObjectKey(kBucket, "donor" + key), *store_.Get(MakeObjectKey(kBucket, key)));
+    store_.Delete(MakeObjectKey(kBucket, key));
+  }
+
+  // Gives the base's slot `piece_index` to the block `source_index` of the stripe `source_id`.
+  proto::CommitCompactionRequest FillSlot(uint8_t piece_index, const std::string& source_id,
+                                          int source_index) {
+    return RunAttempt({.block_ids = {GetPiece(source_id, source_index).block_id()},
+                       .base_stripe = ProtectionGroup::FromStripe(
+                           state().GetStripeDetail(*state().FindStripe(base_id_))),
+                       .piece_indexes = {piece_index}});
+  }
+
+  std::string donor_id_;
+  std::string base_id_;
+};
+
+TEST_F(StripeUpdateTest, OnlyTheDeletedBlockAndTheOldParitiesAreGivenUp) {
+  const proto::StripeDetail base = state().GetStripeDetail(*state().FindStripe(base_id_));
+  AdvanceTime(1s);
+  const auto commit = FillSlot(3, donor_id_, 3);
+  DeleteObject("5");
+  const proto::AttemptResult result = Call(commit);
+  ASSERT_EQ(result.cause(), "");
+  std::set<std::string> tombstoned_ids;
+  for (const proto::CopyRecord& copy : result.tombstones()) tombstoned_ids.insert(copy.block_id());
+  for (int index = 0; index < kStripePieceCount; ++index) {
+    const proto::BlockRecord& old_piece = base.pieces(index);
+    const bool is_shared = index != 3 && index < kDataPieceCount;
+    EXPECT_EQ(tombstoned_ids.erase(old_piece.block_id()), is_shared ? 0 : 1);
+    EXPECT_EQ(GetPiece(commit.attempt_id(), index).copies(0).copy_id() == old_piece.copies(0).copy_id(),
+              is_shared);
+  }
+  EXPECT_TRUE(tombstoned_ids.empty());
+  EXPECT_FALSE(state().FindStripe(base_id_));
+  EXPECT_EQ(state().FindStripe(commit.attempt_id())->first_deleted_at_unix_ms(),
+            base.stripe().first_deleted_at_unix_ms());
+  EXPECT_TRUE(GetPiece(donor_id_, 3).deleted());
+  EXPECT_EQ(ReadObject("donor3"), std::string(103, 'd'));
+  EXPECT_EQ(Call(commit).state(), proto::OPERATION_COMMITTED);
+}
+
+TEST_F(StripeUpdateTest, OnlyTheFirstOfTwoUpdatesCommits) {
+  const auto first = FillSlot(3, donor_id_, 3);
+  const auto second = FillSlot(7, donor_id_, 7);
+  EXPECT_EQ(Call(first).cause(), "");
+  EXPECT_THAT(Call(second).cause(), HasSubstr("base stripe is retired"));
+}
+
+TEST_F(StripeUpdateTest, AnUpdateThatWouldBreakAPromiseIsRefused) {
+  EXPECT_THAT(Call(FillSlot(4, donor_id_, 4)).cause(), HasSubstr("holds a live block"));
+  EXPECT_THAT(Call(FillSlot(3, base_id_, 4)).cause(), HasSubstr("another slot"));
+  EXPECT_THAT(Call(FillSlot(3, donor_id_, 4)).cause(), HasSubstr("would hold two pieces"));
+  auto outside = FillSlot(3, donor_id_, 3);
+  outside.mutable_blocks(0)->set_piece_index(kDataPieceCount);
+  EXPECT_THAT(Call(outside).cause(), HasSubstr("data slot"));
+  dead_nodes_ = {9};
+  EXPECT_THAT(Call(FillSlot(3, donor_id_, 3)).cause(), HasSubstr("unavailable"));
+  dead_nodes_.clear();
+  payloads_.at(GetPiece(base_id_, 12).block_id())[0] ^= 1;
+  EXPECT_THAT(Call(FillSlot(3, donor_id_, 3)).cause(), HasSubstr("fingerprint"));
+  EXPECT_TRUE(state().FindStripe(base_id_));
+}
+
+TEST_F(StripeUpdateTest, ALiveBlockMayBeShortenedInItsOwnSlotUnlessItIsTheLast) {
+  const auto first = FillSlot(4, base_id_, 4);
+  ASSERT_EQ(Call(first).cause(), "");
+  base_id_ = first.attempt_id();
+  EXPECT_EQ(ReadObject("4"), std::string(104, 'e'));
+  const auto second = FillSlot(4, base_id_, 4);
+  for (const char* key : {"0", "1", "2", "5", "6", "8", "9"}) DeleteObject(key);
+  EXPECT_THAT(Call(second).cause(), HasSubstr("no live block"));
 }
 
 }  // namespace

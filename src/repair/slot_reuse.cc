@@ -166,7 +166,7 @@ std::vector<SlotReuse> PlanSlotReuse(std::span<const ProtectionGroup> stripes,
       candidate.nodes = ListUpdatableNodes(stripe, topology, max_pieces_per_rack);
     }
   }
-  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
+  std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
     return GetDeletedFraction(*candidate.stripe->stripe);
   });
   SlotMatcher matcher(topology);

@@ -50,7 +50,7 @@ TEST_F(RepairSharesTest, CompactionAddsOnlyWhatArchivalLeavesOfItsShare) {
   EXPECT_EQ(GetShare(defaults_, ShareClaim::kIdle, {}), 0.5);
   EXPECT_EQ(GetShare(defaults_, ShareClaim::kBase, {}), 0.2);
   EXPECT_NEAR(GetShare(defaults_, ShareClaim::kIdle, {.customer_rate = 490}), 0.3, 1e-9);
-  topology_.SetAllShares(0.11);
+  ASSERT_TRUE(topology_.SetClusterShare(0.11).ok());
   EXPECT_NEAR(GetShare(defaults_, ShareClaim::kIdle, {}), 0.3, 1e-9);
   EXPECT_EQ(GetShare(defaults_, ShareClaim::kIdle, {.archival_rate = 110}), 0.2);
 }

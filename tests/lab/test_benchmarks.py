@@ -22,8 +22,8 @@ RUNS = {
     f"archiver_scale.sh c 160 1000 fsck changes --orphan-fraction 0.1 {STUB_OPTIONS}": (
         r'"problem_counts":\{"orphan_file":\d+\}'
     ),
-    "compaction.py --size-mib 12 --racks 5 --nodes-per-rack 4 --rounds 2 --max-block-size 64KiB "
-    "--setting 'compaction_interval = \"100ms\"'": "every byte is exact",
+    "compaction.py --mix small --size-mib 8 --racks 5 --nodes-per-rack 4 --rounds 2 "
+    "--max-block-size 64KiB --setting 'compaction_threshold = 0.05'": "every byte is exact",
     "compare_s3.py --systems stripeline-https --runs 1 --scale 0.002 --rows 4k$": (
         '"row": "degraded-4k"'
     ),

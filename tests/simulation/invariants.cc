@@ -152,7 +152,12 @@ void Invariants::CheckTransaction(GroupId group, const Reader& before,
         std::ranges::any_of(block.copies(), is_foreign)) {
       return world_.Fail("a group has a block of another: block_id=" + EncodeHex(block.block_id()));
     }
-    CheckBlock(state, before.Find<proto::BlockRecord>(key), block);
+    const auto old_block = before.Find<proto::BlockRecord>(key);
+    CheckBlock(state, old_block, block);
+    if (old_block && IsStriped(*old_block) && IsStriped(block) &&
+        old_block->stripe_id() != block.stripe_id()) {
+      world_.Count("piece_shared_with_new_stripe");
+    }
     if (IsStriped(block)) changed_stripe_ids.insert(block.stripe_id());
   }
   for (const std::string& stripe_id : changed_stripe_ids) {
