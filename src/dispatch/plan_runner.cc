@@ -110,7 +110,8 @@ void PlanRunner::UpdateBudgets(TimePoint now) {
   if (now >= next_load_update_time_) {
     next_load_update_time_ = now + kLoadUpdateInterval;
     shares_.UpdateLoads([this](LinkId link) {
-      return RepairShares::LinkLoad{.customer_rate = directory().customer_rates()[link], .archival_rate = get_archival_rate_(link)};
+      return RepairShares::LinkLoad{.customer_rate = directory().customer_rates()[link],
+                                    .archival_rate = get_archival_rate_(link)};
     });
   }
   for (const LinkId link : directory().topology().links()) {

@@ -25,7 +25,8 @@ size_t CompactionRunner::GetConcurrency() const {
   return 1 + (topology().node_count() / kNodesPerAttempt);
 }
 
-Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempts, Condition& has_progressed) {
+Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempts,
+                                           Condition& has_progressed) {
   size_t next_index = 0;
   size_t committed_count = 0;
   const auto run_worker = [&]() -> Task<void> {
@@ -40,10 +41,9 @@ Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempt
       has_progressed.NotifyAll();
       committed_count += status.ok() ? 1 : 0;
       const char* step = inputs.base_stripe ? "reuse_slots" : "shorten";
-      metrics_.steps.Add({{"step", step}, {"result", status.ok() ? "done" : "failed"}})
-          .Increment();
-      spdlog::info("compaction step={} block_count={} first_block_id={}: {}", step, block_ids.size(),
-                   EncodeHex(block_ids.front()), status.ToString());
+      metrics_.steps.Add({{"step", step}, {"result", status.ok() ? "done" : "failed"}}).Increment();
+      spdlog::info("compaction step={} block_count={} first_block_id={}: {}", step,
+                   block_ids.size(), EncodeHex(block_ids.front()), status.ToString());
     }
   };
   std::vector<Task<void>> workers(GetConcurrency());
@@ -86,11 +86,13 @@ Task<absl::Status> CompactionRunner::RunAttempt(CompactionAttempt& attempt) {
   co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<PlanResult>> CompactionRunner::RunPlan(const Plan& plan, PlanBindings bindings) {
+Task<absl::StatusOr<PlanResult>> CompactionRunner::RunPlan(const Plan& plan,
+                                                           PlanBindings bindings) {
   const std::optional<TransferId> grant =
       co_await services_.runner.AcquireGrant(plan, {.claim = ShareClaim::kIdle}, kGrantTimeout);
   if (!grant) co_return absl::DeadlineExceededError("the links of the plan had no capacity");
-  metrics_.compaction_cross_rack_bytes.Increment(static_cast<double>(ComputeCrossRackBytes(plan, topology())));
+  metrics_.compaction_cross_rack_bytes.Increment(
+      static_cast<double>(ComputeCrossRackBytes(plan, topology())));
   const auto execution = services_.runner.CreateExecution(plan, std::move(bindings), *grant);
   PlanResult result = co_await execution->Run();
   services_.runner.ReleaseGrant(*grant);
@@ -103,7 +105,7 @@ Task<absl::StatusOr<PlanResult>> CompactionRunner::RunPlan(const Plan& plan, Pla
 }
 
 Task<absl::Status> CompactionRunner::ShortenCopy(CompactionAttempt& attempt,
-                                          const CompactionAttempt::Shortening& shortening) {
+                                                 const CompactionAttempt::Shortening& shortening) {
   const proto::SourceCopy& source = shortening.request.source();
   proto::VerifyCopiesRequest scan;
   *scan.add_copies() = source;

@@ -123,7 +123,8 @@ Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& recor
     std::vector<CompactionInputs> attempts;
     for (const SlotReuse& update :
          PlanSlotReuse(stripes, policy(), topology(), services_.options.max_pieces_per_rack)) {
-      CompactionInputs& inputs = attempts.emplace_back(CompactionInputs{.base_stripe = *update.stripe});
+      CompactionInputs& inputs =
+          attempts.emplace_back(CompactionInputs{.base_stripe = *update.stripe});
       for (const SlotAssignment& slot : update.slots) {
         inputs.block_ids.push_back(slot.source_block_id);
         inputs.piece_indexes.push_back(slot.piece_index);
@@ -209,10 +210,12 @@ bool Compactor::CanStartWindow(const Window& window) {
 Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_count) {
   while (true) {
     std::vector<CompactionInputs> attempts;
-    for (auto& block_ids : RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack)) {
+    for (auto& block_ids :
+         RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack)) {
       attempts.push_back({.block_ids = std::move(block_ids)});
     }
-    const size_t committed_count = co_await runner_.RunAttempts(std::move(attempts), has_progressed_);
+    const size_t committed_count =
+        co_await runner_.RunAttempts(std::move(attempts), has_progressed_);
     if (committed_count == 0) break;
     new_stripe_count_ += committed_count;
     CO_ASSIGN_OR_RETURN(window, co_await LookupStripeGroups(meta_, ListIds(window)));

@@ -15,7 +15,11 @@ class Compactor {
  public:
   Compactor(const MaintenanceServices& services, MaintenanceMetrics& metrics, Repairer& repairer,
             GroupId meta_group)
-      : services_(services), metrics_(metrics), repairer_(repairer), meta_(services.groups.group(meta_group)), runner_(services, metrics, repairer, meta_group) {}
+      : services_(services),
+        metrics_(metrics),
+        repairer_(repairer),
+        meta_(services.groups.group(meta_group)),
+        runner_(services, metrics, repairer, meta_group) {}
 
   Task<void> RunForever();
 

@@ -40,8 +40,7 @@ void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets
 PlanPriority GetPriority(const ProtectionGroup& group, const Topology& topology) {
   const int loss_margin = GetLossMargin(group, topology);
   const bool is_urgent = loss_margin < (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1);
-  return {.rank = loss_margin,
-          .claim = is_urgent ? ShareClaim::kUrgent : ShareClaim::kBase};
+  return {.rank = loss_margin, .claim = is_urgent ? ShareClaim::kUrgent : ShareClaim::kBase};
 }
 
 }  // namespace

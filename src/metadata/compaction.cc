@@ -131,8 +131,8 @@ absl::StatusOr<Blocks> FillSlots(const Transaction& state,
     slot = blocks[index];
   }
   // Otherwise the release of the sources could retire `base` with the blocks that stay.
-  if (std::ranges::none_of(data_blocks,
-                           [](const auto& block) { return IsStriped(block) && !block.deleted(); })) {
+  if (std::ranges::none_of(
+          data_blocks, [](const auto& block) { return IsStriped(block) && !block.deleted(); })) {
     return absl::FailedPreconditionError("the stripe would keep no live block");
   }
   return data_blocks;

@@ -158,7 +158,9 @@ absl::StatusOr<proto::ListBlocksResponse> ListSparseBlocks(
     const Reader& state, const proto::ListSparseBlocksRequest& request) {
   proto::ListBlocksResponse response;
   if (UsesIndex(state, request.filter())) {
-    const auto add_block = [&](const std::string& id) { *response.add_blocks() = state.GetBlock(id); };
+    const auto add_block = [&](const std::string& id) {
+      *response.add_blocks() = state.GetBlock(id);
+    };
     ASSIGN_OR_RETURN(*response.mutable_next_page_token(),
                      ScanIndexPage(state, kBlockOrders, request, add_block));
     return response;

@@ -104,7 +104,8 @@ TEST_F(CompactionIndexTest, IsBuiltInStepsAmongDeletesOnceTheVersionAllowsIt) {
   const auto migrate = [&] {
     BufferedTransaction transaction(store_);
     EXPECT_TRUE(
-        RunTransaction(transaction, environment_, Wrap(proto::MigrateCompactionIndexRequest())).ok());
+        RunTransaction(transaction, environment_, Wrap(proto::MigrateCompactionIndexRequest()))
+            .ok());
     transaction.CommitTo(store_);
   };
   migrate();
@@ -115,7 +116,8 @@ TEST_F(CompactionIndexTest, IsBuiltInStepsAmongDeletesOnceTheVersionAllowsIt) {
   migrate();
   EXPECT_TRUE(IsCompactionIndexMigrationDue(state()));
   const std::string tails = MakeKey(Table::kTailBlock);
-  for (std::string& key : state().ListKeys(tails, GetPrefixEnd(tails), SIZE_MAX)) store_.Delete(key);
+  for (std::string& key : state().ListKeys(tails, GetPrefixEnd(tails), SIZE_MAX))
+    store_.Delete(key);
   DeleteObject("8");
   const std::string block_id = AddSparseBlock(3);
   Call(proto::MigrateCompactionIndexRequest());

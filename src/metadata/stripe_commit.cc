@@ -112,7 +112,7 @@ absl::StatusOr<Blocks> MakePieces(Transaction& state, const proto::StripeCommit&
 }
 
 absl::Status CheckParity(Transaction& state, const proto::StripeCommit& commit,
- const Blocks& pieces) {
+                         const Blocks& pieces) {
   std::set<RackId> rack_ids;
   for (int index = kDataPieceCount; index < kStripePieceCount; ++index) {
     ASSIGN_OR_RETURN(const proto::NodeRecord* node,

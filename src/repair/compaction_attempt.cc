@@ -40,8 +40,8 @@ StoredBlock LocatePiece(const proto::BlockRecord& piece) {
 }  // namespace
 
 absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
-    const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks, const PlanningContext& context,
-    const std::function<RawId()>& generate_id) {
+    const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks,
+    const PlanningContext& context, const std::function<RawId()>& generate_id) {
   CompactionAttempt attempt;
   attempt.ids_.stripe_id = GenerateId<StripeId>(generate_id);
   attempt.commit_.set_attempt_id(attempt.ids_.stripe_id.ToBytes());

@@ -38,7 +38,8 @@ class CompactionAttempt {
 
   // `blocks` are those of `inputs`. Returns FailedPrecondition if one has been deleted or lacks a
   // copy, or the planner's error.
-  static absl::StatusOr<CompactionAttempt> Create(const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks,
+  static absl::StatusOr<CompactionAttempt> Create(const CompactionInputs& inputs,
+                                                  const proto::LookupLiveRangesResponse& blocks,
                                                   const PlanningContext& context,
                                                   const std::function<RawId()>& generate_id);
 

@@ -32,7 +32,9 @@ class CompactionTest : public MetadataTest {
     DeleteObject("b");
   }
 
-  proto::CommitCompactionRequest ShortenBlock() { return RunAttempt({.block_ids = {packed_.id()}}); }
+  proto::CommitCompactionRequest ShortenBlock() {
+    return RunAttempt({.block_ids = {packed_.id()}});
+  }
 
   // Opens an attempt, plays its nodes and returns its commit.
   proto::CommitCompactionRequest RunAttempt(const CompactionInputs& inputs) {
@@ -175,8 +177,8 @@ class StripeUpdateTest : public CompactionTest {
       if (index < kDataPieceCount) {
         sources.emplace_back(payload.assign(piece.length(), static_cast<char>('a' + index)));
       } else {
-        payload = CombinePieces(GetParityCoefficients(index - kDataPieceCount), sources,
-                                piece.length());
+        payload =
+            CombinePieces(GetParityCoefficients(index - kDataPieceCount), sources, piece.length());
       }
     }
     return stripe_id;
@@ -214,8 +216,9 @@ TEST_F(StripeUpdateTest, OnlyTheDeletedBlockAndTheOldParitiesAreGivenUp) {
     const proto::BlockRecord& old_piece = base.pieces(index);
     const bool is_shared = index != 3 && index < kDataPieceCount;
     EXPECT_EQ(tombstoned_ids.erase(old_piece.block_id()), is_shared ? 0 : 1);
-    EXPECT_EQ(GetPiece(commit.attempt_id(), index).copies(0).copy_id() == old_piece.copies(0).copy_id(),
-              is_shared);
+    EXPECT_EQ(
+        GetPiece(commit.attempt_id(), index).copies(0).copy_id() == old_piece.copies(0).copy_id(),
+        is_shared);
   }
   EXPECT_TRUE(tombstoned_ids.empty());
   EXPECT_FALSE(state().FindStripe(base_id_));

@@ -47,10 +47,9 @@ std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& t
   for (const proto::BlockRecord& piece : stripe.blocks) {
     if (piece.deleted() || piece.piece_index() >= kDataPieceCount) continue;
     if (!CanShorten(piece, topology)) return {};
-    members.push_back(
-        {.block = &piece,
-         .live_bytes = piece.length() - GetDeletedBytes(piece),
-         .node = FindLiveCopy(piece)->node_id()});
+    members.push_back({.block = &piece,
+                       .live_bytes = piece.length() - GetDeletedBytes(piece),
+                       .node = FindLiveCopy(piece)->node_id()});
   }
   return members;
 }
@@ -85,7 +84,8 @@ std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
 int RankRack(const StripeLayout& layout, RackId rack, size_t candidate_count) {
   const int piece_count = layout.CountPieces(rack);
   if (piece_count == 1) return 0;
-  if (piece_count == 0 && layout.racks().size() < kMainRackCount) return candidate_count > 1 ? 1 : 2;
+  if (piece_count == 0 && layout.racks().size() < kMainRackCount)
+    return candidate_count > 1 ? 1 : 2;
   if (piece_count == 2 && layout.GetMaxPieceCount() == 2) return 3;
   return 4 + piece_count;
 }

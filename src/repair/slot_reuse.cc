@@ -105,7 +105,8 @@ class SlotMatcher {
            std::ranges::count(recipient.nodes, node) > 0)) {
         continue;
       }
-      const std::tuple rank(recipient.slots.empty(), -static_cast<int>(stripe.deleted_block_count()),
+      const std::tuple rank(recipient.slots.empty(),
+                            -static_cast<int>(stripe.deleted_block_count()),
                             std::abs(parity_length - length));
       if (best_slot == nullptr || rank < best_rank) {
         best_slot = &slot;

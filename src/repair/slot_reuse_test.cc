@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "coding/reed_solomon.h"
 #include "metadata/blocks.h"
 
 namespace stripeline {
@@ -21,7 +22,8 @@ class SlotReuseTest : public testing::Test {
   // Data block i is in rack i / 2, on its node `first_node` + i % 2. Parity r is in rack r.
   ProtectionGroup& AddStripe(const std::string& id, const std::set<int>& deleted_indexes,
                              NodeId first_node = 0, uint64_t length = kMiB) {
-    ProtectionGroup& group = stripes_.emplace_back(ProtectionGroup{.stripe = proto::StripeRecord()});
+    ProtectionGroup& group =
+        stripes_.emplace_back(ProtectionGroup{.stripe = proto::StripeRecord()});
     group.stripe->set_stripe_id(id);
     group.stripe->set_data_bytes(kDataPieceCount * length);
     group.stripe->set_parity_length(length);
@@ -74,8 +76,8 @@ TEST_F(SlotReuseTest, AStripeWithFewDeletedBlocksDonatesAllOrNone) {
   for (int index = 3; index < 9; ++index) AddStripe(std::string(1, 'a' + index), {index});
   EXPECT_THAT(ListAssignments(), IsEmpty());
   AddStripe("j", {9});
-  EXPECT_THAT(ListAssignments(), testing::AllOf(testing::SizeIs(7),
-                                                testing::Each(testing::StartsWith("donor"))));
+  EXPECT_THAT(ListAssignments(),
+              testing::AllOf(testing::SizeIs(7), testing::Each(testing::StartsWith("donor"))));
 }
 
 TEST_F(SlotReuseTest, TheThresholdLengthsAndNodeStatesExcludeSlots) {

@@ -18,7 +18,8 @@ class RepairSharesTest : public testing::Test {
     return shares.GetShare(GetUplinkOut(0));
   }
   double GetUrgentShare(RepairShares::Options options, double other_rate) {
-    return GetShare(options, ShareClaim::kUrgent, {.customer_rate = other_rate / 2, .archival_rate = other_rate / 2});
+    return GetShare(options, ShareClaim::kUrgent,
+                    {.customer_rate = other_rate / 2, .archival_rate = other_rate / 2});
   }
 
   Topology topology_ =

@@ -39,6 +39,7 @@ EXPECTED_EVENTS = [
     "CancelTasksRequest",
     "ShortenCopyRequest",
     "RetireStripeRequest",
+    "piece_shared_with_new_stripe",
     "bit_flip",
     "fault_rollback",
 ]
@@ -52,6 +53,7 @@ EXPECTED_ROLLBACK_EVENTS = [
     "file_kept",
     "file_adopted",
     "block_rebuilt_by_fsck",
+    "piece_shared_with_new_stripe",
     "upload_expired",
     "fsck_stale_check",
     "fsck_unfreeze_refused",
