@@ -51,7 +51,9 @@ bool HasOnlyUncommittedTail(const proto::BlockRecord& block);
 bool IsSparse(const proto::BlockRecord& block);
 bool IsSparse(const proto::StripeRecord& stripe);
 
+// Packed blocks do not count: where one has died, the others have holes and are regrouped soon.
 inline void CountDeletedBlock(proto::StripeRecord& stripe, const proto::BlockRecord& block) {
+  if (block.is_packed()) return;
   stripe.set_deleted_block_count(stripe.deleted_block_count() + 1);
   stripe.set_deleted_block_bytes(stripe.deleted_block_bytes() + block.length());
 }

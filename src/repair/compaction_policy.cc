@@ -18,7 +18,7 @@ namespace {
 
 // A block this much shorter than a stripe's longest is taken only for lack of others: its padding
 // would stay on the disks, whereas moving a block off a crowded node or rack is paid once.
-constexpr double kMinLengthRatio = 0.8;
+constexpr double kMinLengthRatio = 0.9;
 // Bounds the search for each block of a new stripe.
 constexpr size_t kMaxCandidateCount = 300;
 constexpr uint64_t kMaxTrailerBytes = kMiB;

@@ -65,20 +65,20 @@ class SlotMatcher {
     }
   }
 
-  // Assigns the donor's live blocks to slots: all or none of them, unless `allows_partial`. Appends
-  // the stripes that get their first block to `recipients`.
-  void AssignBlocks(Candidate& donor, bool allows_partial, std::vector<Candidate*>& recipients) {
+  // Assigns the donor's live blocks to slots: all or none of them, or else up to `partial_limit`.
+  // Appends the stripes that get their first block to `recipients`, and returns the blocks' number.
+  size_t AssignBlocks(Candidate& donor, std::optional<size_t> partial_limit, std::vector<Candidate*>& recipients) {
     donor.is_donor = true;
     std::vector<Slot*> assigned;
     for (const proto::BlockRecord& block : GetDataBlocks(*donor.stripe)) {
-      if (block.deleted()) continue;
+      if (block.deleted() || assigned.size() == partial_limit) continue;
       if (Slot* slot = CanShorten(block, topology_) ? FindSlot(block) : nullptr) {
         Assign(*slot, block);
         assigned.push_back(slot);
-      } else if (!allows_partial) {
+      } else if (!partial_limit) {
         std::ranges::for_each(assigned, Unassign);
         donor.is_donor = false;
-        return;
+        return 0;
       }
     }
     for (const Slot* slot : assigned) {
@@ -86,6 +86,7 @@ class SlotMatcher {
         recipients.push_back(slot->recipient);
       }
     }
+    return assigned.size();
   }
 
  private:
@@ -99,7 +100,7 @@ class SlotMatcher {
       const Candidate& recipient = *slot.recipient;
       const proto::StripeRecord& stripe = *recipient.stripe->stripe;
       const auto parity_length = static_cast<double>(stripe.parity_length());
-      if (slot.is_assigned || recipient.is_donor || length > kMaxLengthRatio * parity_length ||
+      if (slot.is_assigned || recipient.is_donor || recipient.slots.size() == kMaxReusedSlotCount || length > kMaxLengthRatio * parity_length ||
           length < kMinLengthRatio * static_cast<double>(slot.block->length()) ||
           (recipient.nodes[slot.block->piece_index()] != node &&
            std::ranges::count(recipient.nodes, node) > 0)) {
@@ -174,13 +175,24 @@ std::vector<SlotReuse> PlanSlotReuse(std::span<const ProtectionGroup> stripes,
   for (Candidate& candidate : candidates) {
     if (!candidate.nodes.empty()) matcher.AddRecipient(candidate);
   }
+  // The blocks that such a donor keeps are regrouped.
+  const auto is_regrouped = [&](const Candidate& candidate) {
+    return candidate.nodes.empty() && GetDeletedFraction(*candidate.stripe->stripe) >= policy.threshold;
+  };
+  size_t spare_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!is_regrouped(candidate)) continue;
+    spare_count += std::ranges::count(GetDataBlocks(*candidate.stripe), false, &proto::BlockRecord::deleted);
+  }
+  // Blocks that are too few for a stripe would need replicas.
+  if (spare_count >= kDataPieceCount) spare_count -= kDataPieceCount;
   std::vector<Candidate*> recipients;
   for (Candidate& candidate : candidates) {
-    if (!candidate.slots.empty()) continue;
-    // The other blocks of such a donor are regrouped.
-    const bool allows_partial = candidate.nodes.empty() &&
-                                GetDeletedFraction(*candidate.stripe->stripe) >= policy.threshold;
-    matcher.AssignBlocks(candidate, allows_partial, recipients);
+    if (is_regrouped(candidate)) {
+      spare_count -= matcher.AssignBlocks(candidate, spare_count, recipients);
+    } else if (candidate.slots.empty()) {
+      matcher.AssignBlocks(candidate, std::nullopt, recipients);
+    }
   }
   std::vector<SlotReuse> updates;
   for (Candidate* recipient : recipients) {
