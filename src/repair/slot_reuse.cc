@@ -67,7 +67,8 @@ class SlotMatcher {
 
   // Assigns the donor's live blocks to slots: all or none of them, or else up to `partial_limit`.
   // Appends the stripes that get their first block to `recipients`, and returns the blocks' number.
-  size_t AssignBlocks(Candidate& donor, std::optional<size_t> partial_limit, std::vector<Candidate*>& recipients) {
+  size_t AssignBlocks(Candidate& donor, std::optional<size_t> partial_limit,
+                      std::vector<Candidate*>& recipients) {
     donor.is_donor = true;
     std::vector<Slot*> assigned;
     for (const proto::BlockRecord& block : GetDataBlocks(*donor.stripe)) {
@@ -100,7 +101,8 @@ class SlotMatcher {
       const Candidate& recipient = *slot.recipient;
       const proto::StripeRecord& stripe = *recipient.stripe->stripe;
       const auto parity_length = static_cast<double>(stripe.parity_length());
-      if (slot.is_assigned || recipient.is_donor || recipient.slots.size() == kMaxReusedSlotCount || length > kMaxLengthRatio * parity_length ||
+      if (slot.is_assigned || recipient.is_donor || recipient.slots.size() == kMaxReusedSlotCount ||
+          length > kMaxLengthRatio * parity_length ||
           length < kMinLengthRatio * static_cast<double>(slot.block->length()) ||
           (recipient.nodes[slot.block->piece_index()] != node &&
            std::ranges::count(recipient.nodes, node) > 0)) {
@@ -177,12 +179,14 @@ std::vector<SlotReuse> PlanSlotReuse(std::span<const ProtectionGroup> stripes,
   }
   // The blocks that such a donor keeps are regrouped.
   const auto is_regrouped = [&](const Candidate& candidate) {
-    return candidate.nodes.empty() && GetDeletedFraction(*candidate.stripe->stripe) >= policy.threshold;
+    return candidate.nodes.empty() &&
+           GetDeletedFraction(*candidate.stripe->stripe) >= policy.threshold;
   };
   size_t spare_count = 0;
   for (const Candidate& candidate : candidates) {
     if (!is_regrouped(candidate)) continue;
-    spare_count += std::ranges::count(GetDataBlocks(*candidate.stripe), false, &proto::BlockRecord::deleted);
+    spare_count +=
+        std::ranges::count(GetDataBlocks(*candidate.stripe), false, &proto::BlockRecord::deleted);
   }
   // Blocks that are too few for a stripe would need replicas.
   if (spare_count >= kDataPieceCount) spare_count -= kDataPieceCount;

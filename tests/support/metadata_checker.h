@@ -223,7 +223,8 @@ class ConsistencyChecker {
       uint32_t count = 0;
       uint64_t bytes = 0;
       for (const std::string& block_id : stripe.block_ids()) {
-        if (const auto piece = state_.FindBlock(block_id); piece && piece->deleted() && !piece->is_packed()) {
+        if (const auto piece = state_.FindBlock(block_id);
+            piece && piece->deleted() && !piece->is_packed()) {
           ++count;
           bytes += piece->length();
         }
