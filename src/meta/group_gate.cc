@@ -42,7 +42,7 @@ GroupGate::GroupGate(ReplicatedStore& store, const GroupOptions& options, ServeF
       serve_(std::move(serve)),
       query_writer_(std::move(query_writer)) {
   if (options.group != kRootGroup)
-    root_link_.emplace(store, options.group, options.group_count, *options.root);
+    root_link_.emplace(store, options.group, options.group_count, options.clients->root());
 }
 
 absl::Status GroupGate::CheckAddressee(const proto::MetaRequest& request) const {
@@ -54,7 +54,7 @@ absl::Status GroupGate::CheckAddressee(const proto::MetaRequest& request) const 
   // Its listings would lack objects. Servers learn the published groups by themselves.
   const GroupId client_count = std::max(request.group_count(), 1U);
   const GroupId cluster_count = std::max(required_group_count_, published_group_count_);
-  if (client_count < cluster_count &&
+  if (client_count < cluster_count && !IsMethod<proto::SyncGroupRequest>(request) &&
       (request.needs_all_groups() || published_group_count_ < cluster_count)) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the cluster has %d metadata groups, but the client's configuration has %d",
@@ -135,6 +135,10 @@ Task<GroupGate::Response> GroupGate::HandleOutsideRoot(proto::MetaRequest reques
   }
   CO_RETURN_IF_ERROR(CheckReady());
   Response response = co_await serve_(request, is_from_gateway);
+  // Another group is about to name these blocks, so a rollback to before them must be noticed.
+  if (IsMethod<proto::CommitBlocksRequest>(request) && response.ok() && !response->redirect()) {
+    (co_await CatchUpWithRoot()).IgnoreError();
+  }
   if (!metadata::IsStaleRootCopyError(response.status())) co_return response;
   const bool is_current = (co_await CatchUpWithRoot()).ok();
   request.set_root_copy(is_current ? proto::ROOT_COPY_CURRENT : proto::ROOT_COPY_UNREACHABLE);

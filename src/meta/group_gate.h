@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/meta_groups.h"
 #include "meta/root_link.h"
 #include "meta/view_service.h"
 
@@ -11,7 +12,7 @@ namespace stripeline {
 struct GroupOptions {
   GroupId group = kRootGroup;
   GroupId group_count = 1;
-  MetaClient* root = nullptr;  // Required in any other group. It must outlive the service.
+  MetaGroups* clients = nullptr;  // It must outlive the service.
 };
 
 // What a member of one of several groups does before and after it serves a request. Used from the
@@ -25,7 +26,8 @@ class GroupGate {
   GroupGate(ReplicatedStore& store, const GroupOptions& options, ServeFunction serve,
             WriterQueryFunction query_writer);
 
-  bool is_partitioned() const { return options_.group_count > 1; }
+  bool is_partitioned() const { return options_.group_count > 1 || published_group_count_ > 1; }
+  bool IsWriter() const { return store_.GetWriter().value_or(WriterInfo{}).is_local; }
   // Returns nullptr in the root.
   RootLink* root_link() { return root_link_ ? &*root_link_ : nullptr; }
 
@@ -47,7 +49,6 @@ class GroupGate {
   Task<Response> HandleOutsideRoot(proto::MetaRequest request, bool is_from_gateway);
   Task<absl::Status> AskWriterToCatchUp();
   Task<absl::Status> WaitForGroups();
-  bool IsWriter() const { return store_.GetWriter().value_or(WriterInfo{}).is_local; }
 
   ReplicatedStore& store_;
   const GroupOptions options_;

@@ -107,13 +107,13 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   const GroupId group = context.process.group;
   // The log and its services know only the members of their own group.
   context.config = cluster_config.SelectMetaGroup(group);
-  MetaClient root(context.executor, context.tls, cluster_config);
+  MetaGroups clients(context.executor, context.tls, cluster_config);
   RpcServer server(context.executor, context.tls);
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicatedStore> store,
                       co_await OpenReplicatedStore(context, server));
   CO_RETURN_IF_ERROR(metadata::CheckFormatVersion(*store->GetLocalSnapshot()));
   const GroupOptions groups{
-      .group = group, .group_count = cluster_config.GetMetaGroupCount(), .root = &root};
+      .group = group, .group_count = cluster_config.GetMetaGroupCount(), .clients = &clients};
   CO_RETURN_IF_ERROR(metadata::CheckStoreGroup(metadata::Reader(*store->GetLocalSnapshot()), group,
                                                groups.group_count));
   VersionGate version_gate(context, *store, server);
@@ -175,6 +175,7 @@ Task<absl::Status> RunMeta(RoleContext& context) {
   Spawn(context.executor, service.CollectGarbageForever());
   Spawn(context.executor, service.MigrateRecordsForever());
   Spawn(context.executor, service.ExpireRecordsForever());
+  Spawn(context.executor, service.MoveSlotsForever());
   Spawn(context.executor, service.AdvanceTimeForever());
   Spawn(context.executor, service.groups().RunForever());
   Spawn(context.executor, service.ReportLookupsForever());

@@ -10,6 +10,7 @@
 #include "meta/mark_signature.h"
 #include "meta/node_authorization.h"
 #include "meta/node_request_filter.h"
+#include "meta/release_sender.h"
 #include "meta/response_budget.h"
 #include "metadata/bucket_usage.h"
 #include "metadata/compaction_index.h"
@@ -69,7 +70,8 @@ MetaService::MetaService(ReplicatedStore& store, WriterQueryFunction query_write
       views_(
           store, [this] { return UpdateWriterState() ? &health_ : nullptr; }, query_writer_),
       scan_pool_(kScanThreadCount),
-      query_pool_(kQueryThreadCount) {
+      query_pool_(kQueryThreadCount),
+      background_(store, groups_, *groups.clients, environment_, scan_pool_) {
   environment_.write_timeout = write_timeout;
   environment_.quarantine_duration = quarantine_duration;
   environment_.is_node_alive = [this](NodeId node_id) { return health_.IsKnownAlive(node_id); };
@@ -377,6 +379,15 @@ Task<void> MetaService::MigrateRecordsForever() {
     }
     co_await Sleep(kGarbageInterval);
   }
+}
+
+Task<void> MetaService::MoveSlotsForever() {
+  SlotMover mover(background_);
+  std::vector<Task<void>> tasks;
+  tasks.push_back(mover.MoveSlotsForever());
+  tasks.push_back(mover.PurgeNamesForever());
+  tasks.push_back(SendReleasesForever(background_));
+  co_await WhenAll(std::move(tasks));
 }
 
 Task<void> MetaService::AdvanceTimeForever() {

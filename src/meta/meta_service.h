@@ -9,6 +9,7 @@
 #include "meta/node_credentials.h"
 #include "meta/node_health.h"
 #include "meta/read_tracker.h"
+#include "meta/slot_mover.h"
 #include "meta/view_service.h"
 #include "metadata/methods.h"
 #include "metadata/transaction.h"
@@ -22,8 +23,7 @@ namespace stripeline {
 class MetaService {
  public:
   MetaService(ReplicatedStore& store, WriterQueryFunction query_writer,
-              Duration quarantine_duration, Duration write_timeout = metadata::kDefaultWriteTimeout,
-              const GroupOptions& groups = {});
+              Duration quarantine_duration, Duration write_timeout, const GroupOptions& groups);
 
   // The blocks that a gateway looks up count as read.
   Task<absl::StatusOr<proto::MetaResponse>> Handle(proto::MetaRequest request,
@@ -49,6 +49,8 @@ class MetaService {
   Task<void> ExpireRecordsForever();
   Task<void> AdvanceTimeForever();
   Task<void> MigrateRecordsForever();
+  // Runs the moves of slots, and the work that they leave behind.
+  Task<void> MoveSlotsForever();
   Task<void> ReportLookupsForever() { return reads_.ReportLookupsForever(); }
 
  private:
@@ -90,6 +92,7 @@ class MetaService {
   BlockingPool scan_pool_;
   BlockingPool query_pool_;  // Apart, so that a lookup does not queue behind scans.
   BatchingExecutor short_queries_{query_pool_};
+  BackgroundWriter background_;
   int query_count_ = 0;  // In progress.
 };
 

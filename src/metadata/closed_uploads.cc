@@ -6,6 +6,7 @@
 
 #include "metadata/deletion_rule.h"
 #include "metadata/expiration_queue.h"
+#include "metadata/name_tables.h"
 #include "metadata/releases.h"
 
 namespace stripeline::metadata {
@@ -14,12 +15,12 @@ namespace {
 constexpr size_t kMaxRemovedKeys = 1000;
 constexpr size_t kMaxWrittenBytes = 512 * kKiB;
 
-// Calls `remove` for the keys under `prefix` for which the transaction has room. If some remain,
-// returns false.
-bool RemoveKeys(Transaction& state, const std::string& prefix,
+// Calls `remove` for those of `keys` for which the transaction has room, at most kMaxRemovedKeys.
+// If some remain, returns false.
+bool RemoveKeys(Transaction& state, const std::vector<std::string>& keys,
                 absl::FunctionRef<void(const std::string&)> remove) {
   size_t removed_count = 0;
-  for (const std::string& key : state.ListKeys(prefix, GetPrefixEnd(prefix), kMaxRemovedKeys + 1)) {
+  for (const std::string& key : keys) {
     if (removed_count++ == kMaxRemovedKeys || state.written_bytes() > kMaxWrittenBytes) {
       return false;
     }
@@ -34,7 +35,9 @@ void ReleaseParts(Transaction& state, std::string_view upload_id, bool is_expire
     ReleaseExtents(state, part.extents(), GetUnconfirmedSince(state, part, is_expired));
     state.Delete(key);
   };
-  if (RemoveKeys(state, MakeKey(Table::kPart, upload_id), release_part)) return;
+  const std::string prefix = MakeKey(Table::kPart, upload_id);
+  const auto keys = state.ListKeys(prefix, GetPrefixEnd(prefix), kMaxRemovedKeys + 1);
+  if (RemoveKeys(state, keys, release_part)) return;
   proto::ClosedUploadRecord record;
   record.set_is_expired(is_expired);
   state.Put(MakeKey(Table::kClosedUpload, upload_id), record);
@@ -75,7 +78,8 @@ void CloseUploadsOfBucket(Transaction& state, std::string_view bucket) {
   const auto remove_upload = [&](const std::string& key) {
     RemoveUpload(state, key, /*is_expired=*/false);
   };
-  if (!RemoveKeys(state, MakeKey(Table::kUpload, bucket, kSeparator), remove_upload)) {
+  const std::string prefix = MakeKey(Table::kUpload, bucket, kSeparator);
+  if (!RemoveKeys(state, ListOwnedNames(state, prefix, kMaxRemovedKeys + 1), remove_upload)) {
     state.PutBytes(MakeKey(Table::kDeletedBucket, bucket));
   }
 }

@@ -7,6 +7,7 @@
 #include "metadata/block_sample.h"
 #include "metadata/handlers.h"
 #include "metadata/key_summary.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 
 namespace stripeline::metadata {
@@ -89,10 +90,12 @@ absl::StatusOr<proto::MetaAck> ReportReads(Transaction& state,
 absl::StatusOr<proto::ListPackedBlocksResponse> ListPackedBlocks(
     const Reader& state, const proto::ListPackedBlocksRequest& request) {
   proto::ListPackedBlocksResponse response;
+  response.set_owned_slots(state.EncodeOwnedSlots());
   std::set<std::string> block_ids;
   response.set_next_page_token(
       state.ScanPage(MakeObjectKey(request.bucket(), request.prefix()), request.page_token(),
                      request.limit(), [&](std::string_view key, std::string_view value) {
+                       if (!OwnsName(state, key)) return;
                        const auto object = DecodeObject(key, value);
                        for (const proto::Extent& extent : object.extents()) {
                          if (extent.header_length() != 0) block_ids.insert(extent.block_id());

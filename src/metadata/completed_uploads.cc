@@ -20,10 +20,15 @@ void RecordCompletion(Transaction& state, std::string_view bucket,
   completion.set_etag(object.etag());
   *completion.mutable_attributes()->mutable_checksums() = object.attributes().checksums();
   *completion.mutable_parts() = object.parts();
-  state.Put(MakeKey(Table::kCompletion, object.upload_id(), bucket), completion);
+  const std::string key = MakeKey(Table::kCompletion, object.upload_id(), bucket);
+  state.Put(key, completion);
+  QueueCompletionExpiry(state, key);
+}
+
+void QueueCompletionExpiry(Transaction& state, std::string_view store_key) {
   const int64_t unix_ms =
       std::max(state.now_unix_ms(), state.GetCursors().first_completion_unix_ms());
-  state.PutBytes(MakeKey(Table::kCompletionQueue, unix_ms, object.upload_id(), bucket));
+  state.PutBytes(MakeKey(Table::kCompletionQueue, unix_ms, store_key.substr(1)));
 }
 
 std::optional<proto::ObjectRecord> FindCompletion(const Reader& state, std::string_view bucket,

@@ -17,6 +17,9 @@ inline constexpr Duration kCompletionRetention = 7 * 24h;
 void RecordCompletion(Transaction& state, std::string_view bucket,
                       const proto::ObjectRecord& object);
 
+// Has the completion under `store_key` deleted after kCompletionRetention.
+void QueueCompletionExpiry(Transaction& state, std::string_view store_key);
+
 std::optional<proto::ObjectRecord> FindCompletion(const Reader& state, std::string_view bucket,
                                                   std::string_view key, std::string_view upload_id);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/handlers.h"
+#include "metadata/name_tables.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
 
@@ -85,12 +86,12 @@ absl::StatusOr<proto::ObjectChangeResponse> AddCopyIntent(
   return MakeChangeResponse(state, proto::OBJECT_OK);
 }
 
-absl::StatusOr<proto::MetaAck> RemoveCopyIntents(Transaction& state,
-                                                 const proto::RemoveCopyIntentsRequest& request) {
+absl::StatusOr<proto::ObjectChangeResponse> RemoveCopyIntents(
+    Transaction& state, const proto::RemoveCopyIntentsRequest& request) {
   RETURN_IF_ERROR(CheckCount("intent_ids", request.intent_ids_size(), kMaxIntentCount));
   const std::string intents_key = MakeIntentsKey(request.bucket(), request.key());
   auto intents = state.Find<proto::CopyIntentsRecord>(intents_key);
-  if (!intents) return proto::MetaAck();
+  if (!intents) return MakeChangeResponse(state, proto::OBJECT_OK);
   auto& ids = *intents->mutable_intent_ids();
   for (const std::string& intent_id : request.intent_ids()) {
     if (const auto id = std::find(ids.begin(), ids.end(), intent_id); id != ids.end())
@@ -101,7 +102,7 @@ absl::StatusOr<proto::MetaAck> RemoveCopyIntents(Transaction& state,
   } else {
     state.Put(intents_key, *intents);
   }
-  return proto::MetaAck();
+  return MakeChangeResponse(state, proto::OBJECT_OK);
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> CloseBucket(Transaction& state,
@@ -138,8 +139,7 @@ proto::ObjectOutcome CheckBucketDeletable(const Reader& state, std::string_view 
     return record ? proto::OBJECT_CONFLICT : proto::OBJECT_NO_SUCH_BUCKET;
   }
   for (const Table table : {Table::kObject, Table::kRetainedObject}) {
-    const std::string prefix = MakeKey(table, bucket, kSeparator);
-    if (!state.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty()) {
+    if (!ListOwnedNames(state, MakeKey(table, bucket, kSeparator), 1).empty()) {
       return proto::OBJECT_BUCKET_NOT_EMPTY;
     }
   }
@@ -149,8 +149,10 @@ proto::ObjectOutcome CheckBucketDeletable(const Reader& state, std::string_view 
 absl::StatusOr<proto::ObjectChangeResponse> CheckBucketEmpty(
     Transaction& state, const proto::CheckBucketEmptyRequest& request) {
   RETURN_IF_ERROR(CheckId("closing_id", request.closing_id()));
-  return MakeChangeResponse(state,
-                            CheckBucketDeletable(state, request.bucket(), request.closing_id()));
+  proto::ObjectChangeResponse response = MakeChangeResponse(
+      state, CheckBucketDeletable(state, request.bucket(), request.closing_id()));
+  response.set_owned_slots(state.EncodeOwnedSlots());
+  return response;
 }
 
 }  // namespace stripeline::metadata

@@ -11,9 +11,10 @@
 #include "metadata/handlers.h"
 #include "metadata/history.h"
 #include "metadata/node_declarations.h"
-#include "metadata/ownership.h"
 #include "metadata/recovery.h"
 #include "metadata/root_changes.h"
+#include "metadata/slot_map.h"
+#include "metadata/slot_state.h"
 #include "metadata/slots.h"
 #include "metadata/state_machine.h"
 
@@ -127,7 +128,9 @@ void InitializeGroups(KeyValueTransaction& store, GroupId group_count) {
   if (!MayInitializeGroups(state)) return;
   const proto::SlotMap map = MakeEvenSlotMap(IsClusterNew(state) ? group_count : 1);
   store.Put(std::string(kSlotMapKey), map.SerializeAsString());
-  store.Put(std::string(kOwnedSlotsKey), EncodeOwnedSlots(map, kRootGroup));
+  const SlotSet root_slots =
+      SlotSet::Select([&](SlotIndex slot) { return GetSlotGroup(map, slot) == kRootGroup; });
+  store.Put(std::string(kOwnedSlotsKey), root_slots.Encode());
   store.Put(std::string(kRootPositionKey), "");
 }
 
@@ -135,6 +138,7 @@ std::vector<GroupId> ListDataGroups(const Reader& state) {
   const auto map = state.GetOrDefault<proto::SlotMap>(kSlotMapKey);
   std::bitset<kMaxGroupCount> is_owner;
   for (const GroupId group : map.groups()) is_owner.set(group);
+  for (const GroupId group : map.data_groups()) is_owner.set(group);
   std::vector<GroupId> groups;
   for (GroupId group = kRootGroup + 1; group < kMaxGroupCount; ++group) {
     if (is_owner[group]) groups.push_back(group);
@@ -174,19 +178,16 @@ void AddGroupSpace(const Reader& state, proto::SpaceCounters& space) {
   }
 }
 
-absl::StatusOr<proto::SlotMap> GetSlotMap(const Reader& state,
-                                          const proto::GetSlotMapRequest& /*request*/) {
-  return state.GetOrDefault<proto::SlotMap>(kSlotMapKey);
-}
-
 absl::StatusOr<proto::GroupStatus> GetGroupStatus(const Reader& state,
                                                   const proto::GetGroupStatusRequest& request) {
   proto::GroupStatus status;
-  status.set_group_id(state.GetOrDefault<proto::GroupMembership>(kMembershipKey).group_id());
+  status.set_group_id(state.GetGroup());
   status.set_store_id(
       EncodeHex(state.GetOrDefault<proto::ClusterRecord>(kClusterKey).cluster_id()));
   *status.mutable_space() = state.GetSpace();
-  status.set_slot_count(CountOwnedSlots(state));
+  status.set_slot_count(state.GetOwnedSlots().size());
+  status.set_owned_slots(state.EncodeOwnedSlots());
+  *status.mutable_moves() = GetSlotMoveStatus(state);
   status.set_deletes_frozen(state.AreDeletesFrozen());
   for (auto& group : state.List<proto::GroupRecord>(MakeKey(Table::kGroup))) {
     *status.add_groups() = std::move(group);
@@ -235,10 +236,11 @@ absl::StatusOr<proto::SyncGroupResponse> SyncGroup(Transaction& state,
     *record.mutable_position() = membership.position();
   }
   state.Put(key, record);
+  proto::SyncGroupResponse response;
+  RETURN_IF_ERROR(SyncSlotClaims(state, request, response));
   EndAgreedDrains(state);
   state.FinishRootChange();
 
-  proto::SyncGroupResponse response;
   *response.mutable_witnessed_mark() = record.mark();
   *response.mutable_cluster() = ReadClusterStatus(state.store());
   *response.mutable_lease() = state.GetOrDefault<proto::LeaseRecord>(kLeaseKey);
@@ -246,9 +248,6 @@ absl::StatusOr<proto::SyncGroupResponse> SyncGroup(Transaction& state,
   next.set_group_id(group);
   next.set_root_cluster_id(response.cluster().cluster_id());
   ReadRootChanges(state, response);
-  if (!response.begin_key().empty()) {
-    response.set_owned_slots(EncodeOwnedSlots(state.Get<proto::SlotMap>(kSlotMapKey), group));
-  }
   return response;
 }
 

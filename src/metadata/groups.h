@@ -23,7 +23,8 @@ bool MayInitializeGroups(const Reader& state);
 // to the root.
 void InitializeGroups(KeyValueTransaction& store, GroupId group_count);
 
-// Returns the groups other than the root that may hold records, in ascending order.
+// Returns the groups other than the root that have ever had a slot or been a target, in ascending
+// order.
 std::vector<GroupId> ListDataGroups(const Reader& state);
 
 // Returns those of them that are not known to have applied the root's change `change_number`.

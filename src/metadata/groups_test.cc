@@ -21,7 +21,14 @@ constexpr GroupId kGroup = 1;
 class GroupsTest : public MetadataTest {
  protected:
   GroupsTest() : root_(std::exchange(store_, {})) {
-    root_.Put(std::string(kSlotMapKey), MakeEvenSlotMap(2).SerializeAsString());
+    proto::SlotMap map = MakeEvenSlotMap(2);
+    // The tests write these keys to `store_`.
+    for (const char key : std::string_view("ab0123456789")) {
+      GetSlotValue(*map.mutable_groups(), GetKeySlot(kBucket, {&key, 1})) = kGroup;
+    }
+    root_.Put(std::string(kSlotMapKey), map.SerializeAsString());
+    const auto is_even = [&](SlotIndex slot) { return GetSlotGroup(map, slot) == kRootGroup; };
+    root_.Put(std::string(kOwnedSlotsKey), SlotSet::Select(is_even).Encode());
     root_.Put(std::string(kRootPositionKey), "");
     mark_.set_cluster_id("store");
     Sync();
@@ -125,7 +132,7 @@ TEST(SlotsTest, SpreadsSimilarKeysAndKeepsTheStoredHash) {
 TEST_F(MetadataTest, AStoredClusterKeepsAllSlotsAndANewOneSharesThem) {
   InitializeGroups(store_, 4);
   EXPECT_THAT(ListDataGroups(state()), IsEmpty());
-  EXPECT_EQ(CountOwnedSlots(state()), kSlotCount);
+  EXPECT_EQ(state().GetOwnedSlots().size(), kSlotCount);
 
   proto::ClusterRecord cluster = state().Get<proto::ClusterRecord>(kClusterKey);
   cluster.clear_node_count();
@@ -134,7 +141,7 @@ TEST_F(MetadataTest, AStoredClusterKeepsAllSlotsAndANewOneSharesThem) {
   InitializeGroups(empty, 4);
   InitializeGroups(empty, 8);
   EXPECT_THAT(ListDataGroups(Reader(empty)), testing::ElementsAre(1, 2, 3));
-  EXPECT_EQ(CountOwnedSlots(Reader(empty)), kSlotCount / 4);
+  EXPECT_EQ(Reader(empty).GetOwnedSlots().size(), kSlotCount / 4);
 }
 
 TEST_F(GroupsTest, CopiesLargeTablesAndThenOnlyChanges) {
@@ -162,9 +169,9 @@ TEST_F(GroupsTest, RefusesKeysAndFilesOfOtherGroups) {
   deletion.set_bucket(kBucket);
   deletion.add_keys(lookup.key());
   deletion.add_keys(FindKey(kBucket, kRootGroup));
-  EXPECT_THAT(RunInGroup(deletion).message(), HasSubstr("which group 1 does not own"));
+  EXPECT_EQ(Call(deletion).outcome(), proto::OBJECT_MOVED);
   lookup.set_key(deletion.keys(1));
-  EXPECT_TRUE(absl::IsFailedPrecondition(RunInGroup(lookup)));
+  EXPECT_EQ(Call(lookup).outcome(), proto::OBJECT_MOVED);
 
   environment_.group_id = kGroup;
   proto::ReconcileNodeRequest report = MakeReconcile(0);
@@ -218,7 +225,7 @@ TEST_F(GroupsTest, AnAbsentBucketDoesNotFailItsBatchWhileTheRootIsDown) {
 
 TEST_F(GroupsTest, ARecreatedBucketHasNoneOfTheEarlierUploads) {
   for (int index = 0; index < 2500; ++index)
-    store_.Put(MakeUploadKey(kBucket, "key", MakeId()), "");
+    store_.Put(MakeUploadKey(kBucket, FindKey(kBucket, kGroup), MakeId()), "");
   proto::CloseBucketRequest closing;
   closing.set_bucket(kBucket);
   proto::DeleteBucketRequest deletion;

@@ -65,6 +65,10 @@ enum class Table : char {
   kGroup = 'G',            // group ID -> GroupRecord
   kRootChange = 'H',       // change number -> RootChangeRecord
   kNodeNotice = 'W',       // node ID -> NodeNotice
+  kSlotClaims = '#',       // group ID -> SlotClaims
+  kNameChange = '<',       // sequence -> NameChange
+  kFinishedImport = '=',   // move ID -> ImportNamesResponse
+  kReleaseOutbox = '>',    // owner's group ID, sequence -> QueuedRelease
 };
 
 // Whether the root passes the key's table on to the other groups. See metadata/root_copy.h.
@@ -135,8 +139,14 @@ inline constexpr std::string_view kSlotMapKey = "Mslot_map";
 inline constexpr std::string_view kRootPositionKey = "Mroot_position";
 // Only in the other groups: a GroupMembership.
 inline constexpr std::string_view kMembershipKey = "Mmembership";
-// One bit for each slot that this group owns.
+// The SlotSet that this group owns. Absent in a cluster of one group.
 inline constexpr std::string_view kOwnedSlotsKey = "Mowned_slots";
+inline constexpr std::string_view kSlotStateKey = "Mslot_state";
+// Only in the source of a move: an OutgoingMove, its latest ImportNamesRequest and, until the
+// handover, its SlotSet.
+inline constexpr std::string_view kOutgoingMoveKey = "Mslot_move";
+inline constexpr std::string_view kOutgoingBatchKey = "Mslot_batch";
+inline constexpr std::string_view kMovingSlotsKey = "Mslot_moving";
 
 // The space counters are the sum of several records; see Reader::GetSpace.
 inline constexpr uint8_t kSpaceShardCount = 16;

@@ -31,7 +31,7 @@ concept RootRequest =
           proto::PutJobRequest, proto::DeleteJobRequest, proto::ListJobsRequest,
           proto::SetShareOverridesRequest, proto::NodeHeartbeatRequest, proto::GetNodeTableRequest,
           proto::GetGroupDirectoryRequest, proto::PublishGroupsRequest,
-          proto::ResumeLifecycleRequest>;
+          proto::ResumeLifecycleRequest, proto::SetSlotTargetsRequest>;
 
 // Answered by the group that owns the slot of `bucket` and GetRoutingKey.
 template <typename Request>
@@ -60,6 +60,7 @@ concept BucketWideRequest = OneOf<Request, proto::ListObjectsRequest, proto::Lis
 #define STRIPELINE_DEFINE_ROUTING_ID(Message, field) \
   inline std::string_view GetRoutingId(const proto::Message& message) { return message.field(); }
 STRIPELINE_DEFINE_ROUTING_ID(OpenWriteRequest, write_id)
+STRIPELINE_DEFINE_ROUTING_ID(CommitBlocksRequest, write_id)
 STRIPELINE_DEFINE_ROUTING_ID(AbortWriteRequest, write_id)
 STRIPELINE_DEFINE_ROUTING_ID(IsCopyKnownRequest, copy_id)
 STRIPELINE_DEFINE_ROUTING_ID(CommitRepairRequest, attempt_id)

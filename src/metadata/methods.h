@@ -37,7 +37,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(ReopenBucket,      MetaAck,                  kTransaction) \
   X(CheckBucketEmpty,  ObjectChangeResponse,     kTransaction) \
   X(AddCopyIntent,     ObjectChangeResponse,     kRecorded)    \
-  X(RemoveCopyIntents, MetaAck,                  kTransaction) \
+  X(RemoveCopyIntents, ObjectChangeResponse,     kTransaction) \
   X(ListBuckets,       ListBucketsResponse,      kQuery)       \
   X(PutBucketSetting,  ObjectChangeResponse,     kRecorded)    \
   X(PollBuckets,       PollBucketsResponse,      kQuery)       \
@@ -54,6 +54,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(OpenWrite,         MetaAck,                  kTransaction) \
   X(CommitWrite,       ObjectChangeResponse,     kRecorded)    \
   X(CommitAppends,     CommitAppendsResponse,    kRecorded)    \
+  X(CommitBlocks,      MetaAck,                  kRecorded)    \
   X(SealBlocks,        LookupBlocksResponse,     kTransaction) \
   X(ListPackedBlocks,  ListPackedBlocksResponse, kScan)        \
   X(AbortWrite,        AbortWriteResponse,       kTransaction) \
@@ -92,6 +93,10 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(PublishGroups,     MetaAck,                  kRecorded)    \
   X(GetGroupStatus,    GroupStatus,              kQuery)       \
   X(SyncGroup,         SyncGroupResponse,        kTransaction) \
+  X(SetSlotTargets,    MetaAck,                  kRecorded)    \
+  X(AdoptSlots,        MetaAck,                  kRecorded)    \
+  X(ImportNames,       ImportNamesResponse,      kTransaction) \
+  X(ApplyReleases,     MetaAck,                  kTransaction) \
   X(PutAccessKey,      MetaAck,                  kRecorded)    \
   X(ListAccessKeys,    ListAccessKeysResponse,   kQuery)       \
   X(ConfirmPolicy,     MetaAck,                  kRecorded)    \

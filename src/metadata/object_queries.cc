@@ -8,6 +8,7 @@
 #include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
@@ -39,6 +40,10 @@ bool IsArchived(const Reader& state, const proto::Extent& first_extent) {
   if (first_extent.block_id().empty()) return false;
   const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(first_extent.block_id());
   return block && IsStriped(*block);
+}
+
+bool IsForeign(const Reader& state, const proto::Extent& first_extent) {
+  return !first_extent.block_id().empty() && state.IsForeign(first_extent.block_id());
 }
 
 // Sets `object` and `page` of `response`. Returns `range`, or that of the requested part.
@@ -84,6 +89,7 @@ absl::Status AddRequestedBlocks(const Reader& state, const proto::LookupObjectRe
     if (extent_end <= range.offset) continue;
     if (range.EndsBefore(extent_begin) || response.blocks_size() >= max_block_count) break;
     std::optional<proto::BlockRecord> block = state.FindCurrentBlock(extent.block_id());
+    if (!block && state.IsForeign(extent.block_id())) break;
     if (!block) {
       return absl::DataLossError("the object's block has no record: block_id=" +
                                  EncodeHex(extent.block_id()));
@@ -140,12 +146,13 @@ ListingPage ScanListing(
     absl::FunctionRef<void(std::string_view store_key, std::string_view value)> add_entry) {
   ListingPage page;
   uint32_t remaining_count = std::min(listing.max_count, kMaxListEntryCount);
-  if (remaining_count == 0) return page;
+  if (remaining_count == 0 || state.GetOwnedSlots().empty()) return page;
   const std::string end = GetPrefixEnd(listing.table_prefix + listing.prefix);
   std::string next_begin = std::max(listing.begin, listing.table_prefix + listing.prefix);
   size_t value_bytes = 0;
 
   const auto visit = [&](std::string_view store_key, std::string_view value) {
+    if (!OwnsName(state, store_key)) return true;
     std::string_view key = store_key.substr(listing.table_prefix.size());
     key.remove_suffix(listing.suffix_length);
     const std::string common_prefix(FindCommonPrefix(listing, key));
@@ -169,7 +176,8 @@ ListingPage ScanListing(
 }
 
 template <typename Response>
-void SetListingPage(ListingPage& page, Response& response) {
+void SetListingPage(const Reader& state, ListingPage& page, Response& response) {
+  response.set_owned_slots(state.EncodeOwnedSlots());
   for (std::string& prefix : page.common_prefixes) response.add_common_prefixes(std::move(prefix));
   response.set_truncated(page.is_truncated);
 }
@@ -223,6 +231,7 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
       !response.blocks().empty() && GetOriginalId(response.blocks(0)) == first_extent.block_id();
   response.set_archived(has_first_block ? IsStriped(response.blocks(0))
                                         : IsArchived(state, first_extent));
+  response.set_is_first_block_foreign(!has_first_block && IsForeign(state, first_extent));
   if (request.with_stripes()) AddStripes(state, response);
   if (request.with_version()) {
     response.set_version(ComputeObjectVersion(state, request.bucket(), request.key()));
@@ -237,6 +246,10 @@ absl::StatusOr<proto::LookupObjectsResponse> LookupObjects(
   proto::LookupObjectsResponse response;
   size_t response_bytes = 0;
   for (const proto::LookupObjectRequest& lookup : request.lookups()) {
+    if (!state.OwnsKey(lookup.bucket(), lookup.key())) {
+      response.add_results()->set_outcome(proto::OBJECT_MOVED);
+      continue;
+    }
     const Reader lookup_state = state;
     absl::StatusOr<proto::LookupObjectResponse> result = LookupObject(lookup_state, lookup);
     // One that must wait for the root is repeated alone.
@@ -272,9 +285,13 @@ absl::StatusOr<proto::ListObjectsResponse> ListObjects(const Reader& state,
     listed.set_etag(object.etag());
     listed.set_modified_at_unix_ms(object.modified_at_unix_ms());
     listed.set_storage_class(object.attributes().storage_class());
-    listed.set_archived(IsArchived(state, GetFirstExtent(object)));
+    if (const proto::Extent& extent = GetFirstExtent(object); IsForeign(state, extent)) {
+      listed.set_foreign_block_id(extent.block_id());
+    } else {
+      listed.set_archived(IsArchived(state, extent));
+    }
   });
-  SetListingPage(page, response);
+  SetListingPage(state, page, response);
   if (page.is_truncated) response.set_next_start_after(page.last_name);
   return response;
 }
@@ -301,7 +318,7 @@ absl::StatusOr<proto::ListUploadsResponse> ListUploads(const Reader& state,
     upload.mutable_attributes()->clear_user_metadata();
     *response.add_uploads() = upload;  // A move would retain the memory of the cleared fields.
   });
-  SetListingPage(page, response);
+  SetListingPage(state, page, response);
   if (page.is_truncated) {
     response.set_next_after_key(page.last_name);
     if (!response.uploads().empty() && response.uploads().rbegin()->key() == page.last_name) {

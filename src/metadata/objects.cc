@@ -133,7 +133,10 @@ absl::StatusOr<proto::ObjectChangeResponse> CreateBucket(
 absl::StatusOr<proto::ObjectChangeResponse> DeleteBucket(
     Transaction& state, const proto::DeleteBucketRequest& request) {
   const std::string& bucket = request.bucket();
-  if (state.is_partitioned()) RETURN_IF_ERROR(CheckId("closing_id", request.closing_id()));
+  // Its client has yet to learn of the other groups.
+  if (state.is_partitioned() && request.closing_id().empty()) {
+    return MakeChangeResponse(state, proto::OBJECT_CONFLICT);
+  }
   const proto::ObjectOutcome outcome = CheckBucketDeletable(state, bucket, request.closing_id());
   if (outcome != proto::OBJECT_OK) return MakeChangeResponse(state, outcome);
   CloseUploadsOfBucket(state, bucket);

@@ -8,6 +8,7 @@
 #include "metadata/history.h"
 #include "metadata/pins.h"
 #include "metadata/quarantine.h"
+#include "metadata/releases.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -70,6 +71,12 @@ void CloseOperation(Transaction& state, proto::OperationRecord& operation,
   if (IsFinished(operation)) return;
   operation.set_state(final_state);
   if (operation.copy_count() > 0) ReleaseListedCopies(state, operation, is_orphaned);
+  // A rollback may have lost the commit, whose name can be in yet another group by now.
+  if (final_state == proto::OPERATION_ABORTED && !operation.foreign_extents().empty() &&
+      !(MayHaveLostEntries(state, operation) && IsRecoveryRecent(state))) {
+    QueueUnconfirmedExtents(state, operation.foreign_extents(), /*since_unix_ms=*/0);
+  }
+  operation.clear_foreign_extents();
   if (operation.archiver_epoch() != 0) {
     UnpinBlocks(state, operation);
     state.Delete(

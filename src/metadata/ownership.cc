@@ -4,25 +4,21 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 
 #include "metadata/methods.h"
-#include "metadata/slots.h"
 
 namespace stripeline::metadata {
 namespace {
 
 using google::protobuf::FieldDescriptor;
 
-constexpr SlotIndex kSlotsPerByte = 8;
-
 // Clients probe any member for the lease, each group has its own counters of a job, and gateways
-// read the keys from any group while the root is down.
+// read the keys and the slot map from any group while the root is down.
 template <typename Request>
 constexpr bool kIsRootOnly =
     std::same_as<Request, proto::DeleteBucketRequest> ||
-    (RootRequest<Request> &&
-     !OneOf<Request, proto::GetLeaseRequest, proto::ListJobsRequest, proto::ListAccessKeysRequest>);
+    (RootRequest<Request> && !OneOf<Request, proto::GetLeaseRequest, proto::ListJobsRequest,
+                                    proto::GetSlotMapRequest, proto::ListAccessKeysRequest>);
 
 bool IsOwnedIdField(const FieldDescriptor& field) {
   constexpr std::array kSuffixes = {"block_id", "copy_id", "stripe_id", "write_id", "attempt_id"};
@@ -42,39 +38,11 @@ absl::Status CheckIdOwner(const FieldDescriptor& field, const std::string& id, G
 
 }  // namespace
 
-std::string EncodeOwnedSlots(const proto::SlotMap& map, GroupId group) {
-  std::string bits(kSlotCount / kSlotsPerByte, '\0');
-  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
-    char& byte = bits[slot / kSlotsPerByte];
-    if (GetSlotGroup(map, slot) == group)
-      byte = static_cast<char>(byte | (1 << (slot % kSlotsPerByte)));
-  }
-  return bits;
-}
-
-uint32_t CountOwnedSlots(const Reader& state) {
-  const std::optional<std::string> bits = state.store().Get(kOwnedSlotsKey);
-  if (!bits) return kSlotCount;
-  uint32_t slot_count = 0;
-  for (const char byte : *bits) slot_count += std::popcount(static_cast<unsigned char>(byte));
-  return slot_count;
-}
-
-absl::Status SlotChecker::CheckKey(std::string_view bucket, std::string_view key) const {
-  const SlotIndex slot = GetKeySlot(bucket, key);
-  const bool is_owned =
-      owned_slots_.empty()
-          ? group_ == kRootGroup
-          : ((owned_slots_[slot / kSlotsPerByte] >> (slot % kSlotsPerByte)) & 1) != 0;
-  if (is_owned) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("the key has slot=%d, which group %d does not own", slot, group_));
-}
-
 // NOLINTNEXTLINE(misc-no-recursion): no request type contains itself.
 IdChecker::IdChecker(const google::protobuf::Descriptor& type) {
   for (int index = 0; index < type.field_count(); ++index) {
     const FieldDescriptor* field = type.field(index);
+    if (field->name().starts_with("foreign_")) continue;
     if (IsOwnedIdField(*field)) id_fields_.push_back(field);
     // A message that contains itself, as a BlockOrigin does, is checked at its top level.
     if (field->message_type() == nullptr || field->message_type() == &type) continue;

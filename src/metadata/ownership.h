@@ -1,10 +1,12 @@
 #pragma once
 
-// A group refuses every request that names a key of another group's slot, or another group's block,
-// copy, stripe or operation. Its answer would be wrong, and it could have a file deleted.
+// A group answers OBJECT_MOVED for a key of a slot that it does not own, and refuses every request
+// that names another group's block, copy, stripe or operation. Its answer would be wrong, and it
+// could have a file deleted.
 
 #include <google/protobuf/message.h>
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,26 +16,8 @@
 
 namespace stripeline::metadata {
 
-// Returns the value of kOwnedSlotsKey for `group`.
-std::string EncodeOwnedSlots(const proto::SlotMap& map, GroupId group);
-
-uint32_t CountOwnedSlots(const Reader& state);
-
-// Checks keys against the slots of one group.
-class SlotChecker {
- public:
-  SlotChecker(const Reader& state, GroupId group)
-      : owned_slots_(state.store().Get(kOwnedSlotsKey).value_or("")), group_(group) {}
-
-  absl::Status CheckKey(std::string_view bucket, std::string_view key) const;
-
- private:
-  std::string owned_slots_;  // Empty in a root that has no other groups.
-  GroupId group_;
-};
-
 // Checks the IDs of one message type. It finds them by the names of their fields, so that it covers
-// every method.
+// every method. It skips the fields whose names start with "foreign_".
 class IdChecker {
  public:
   explicit IdChecker(const google::protobuf::Descriptor& type);
@@ -52,32 +36,29 @@ struct IdChecker::NestedField {
   IdChecker checker;
 };
 
-// Returns FailedPrecondition unless `group`, whose store is `state`, owns all that `request` names.
+// Returns FailedPrecondition unless `group` owns all IDs that `request` names.
 template <typename Request>
-absl::Status CheckOwnership(const Reader& state, GroupId group, const Request& request) {
+absl::Status CheckIdOwnership(GroupId group, const Request& request) {
   static const auto* const kIdChecker = new IdChecker(*Request::descriptor());
-  RETURN_IF_ERROR(kIdChecker->CheckIds(request, group));
-  const auto check_each = [&](const auto& items) {
-    const SlotChecker slots(state, group);
-    for (const auto& item : items) {
-      if constexpr (std::same_as<Request, proto::DeleteObjectsRequest>) {
-        RETURN_IF_ERROR(slots.CheckKey(request.bucket(), item));
-      } else {
-        RETURN_IF_ERROR(slots.CheckKey(item.bucket(), item.key()));
-      }
+  return kIdChecker->CheckIds(request, group);
+}
+
+// Returns whether this group owns all keys that `request` reads or changes.
+template <KeyRequest Request>
+bool OwnsKeys(const Reader& state, const Request& request) {
+  if constexpr (requires { request.source().intent_id(); }) {
+    const proto::SourceVersion& source = request.source();
+    if (request.has_source() && source.intent_id().empty() &&
+        !state.OwnsKey(source.bucket(), source.key())) {
+      return false;
     }
-    return absl::OkStatus();
-  };
+  }
   if constexpr (std::same_as<Request, proto::DeleteObjectsRequest>) {
-    return check_each(request.keys());
-  } else if constexpr (std::same_as<Request, proto::CommitAppendsRequest>) {
-    return check_each(request.writes());
-  } else if constexpr (std::same_as<Request, proto::LookupObjectsRequest>) {
-    return check_each(request.lookups());
-  } else if constexpr (KeyRequest<Request>) {
-    return SlotChecker(state, group).CheckKey(request.bucket(), request.key());
+    return std::ranges::all_of(request.keys(), [&](const std::string& key) {
+      return state.OwnsKey(request.bucket(), key);
+    });
   } else {
-    return absl::OkStatus();
+    return state.OwnsKey(request.bucket(), request.key());
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "metadata/ownership.h"
+#include "metadata/slots.h"
 
 namespace stripeline::metadata {
 
@@ -37,6 +37,35 @@ std::string Reader::ScanPage(
                 return true;
               });
   return next_page_token;
+}
+
+GroupId Reader::GetGroup() const {
+  if (!group_) group_ = GetOrDefault<proto::GroupMembership>(kMembershipKey).group_id();
+  return *group_;
+}
+
+const Reader::Ownership& Reader::LoadOwnership() const {
+  static const SlotSet kAllSlots = SlotSet::MakeFull();
+  if (ownership_) return *ownership_;
+  const std::optional<std::string> encoded = store_.Get(kOwnedSlotsKey);
+  const SlotSet slots = encoded ? SlotSet(*encoded) : kAllSlots;
+  return ownership_.emplace(Ownership{.slots = slots, .is_full = slots == kAllSlots});
+}
+
+bool Reader::OwnsKey(std::string_view bucket, std::string_view key) const {
+  return OwnsAllSlots() || GetOwnedSlots().Contains(GetKeySlot(bucket, key));
+}
+
+bool Reader::IsForeign(std::string_view block_id) const {
+  // The ID of an earlier release can have another group's marker by chance.
+  return GetOwnerGroup(block_id) != GetGroup() && !Contains(MakeKey(Table::kBlock, block_id)) &&
+         !Contains(MakeKey(Table::kForward, block_id));
+}
+
+const std::optional<SlotSet>& Reader::GetMovingSlots() const {
+  if (moving_slots_) return *moving_slots_;
+  const std::optional<std::string> encoded = store_.Get(kMovingSlotsKey);
+  return moving_slots_.emplace(encoded ? std::optional(SlotSet(*encoded)) : std::nullopt);
 }
 
 absl::StatusOr<proto::NodeRecord> Reader::GetNode(NodeId node_id) const {
@@ -79,10 +108,6 @@ proto::SpaceCounters Reader::GetSpace() const {
     AddSpaceCounters(space, GetOrDefault<proto::SpaceCounters>(MakeSpaceKey(shard_index)));
   }
   return space;
-}
-
-bool Reader::OwnsKey(std::string_view bucket, std::string_view key) const {
-  return SlotChecker(*this, kRootGroup).CheckKey(bucket, key).ok();
 }
 
 bool Reader::AreDeletesFrozen() const { return Contains(kDeletesFrozenKey); }

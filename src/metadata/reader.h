@@ -16,6 +16,7 @@
 #include "metadata/key_value.h"
 #include "metadata/keys.h"
 #include "metadata/limits.h"
+#include "metadata/slot_set.h"
 #include "proto/meta.pb.h"
 
 namespace stripeline::metadata {
@@ -148,17 +149,45 @@ class Reader {
   }
   RootNeed root_need() const { return root_need_; }
 
+  GroupId GetGroup() const;
+  // A store also holds names of other slots. See metadata/name_tables.h.
+  const SlotSet& GetOwnedSlots() const { return LoadOwnership().slots; }
+  bool OwnsAllSlots() const { return LoadOwnership().is_full; }
+  bool OwnsKey(std::string_view bucket, std::string_view key) const;
+  // For the `owned_slots` of a response.
+  std::string EncodeOwnedSlots() const { return store_.Get(kOwnedSlotsKey).value_or(""); }
+  // Returns whether another group owns the block of an extent, so that this store lacks its record.
+  bool IsForeign(std::string_view block_id) const;
+  // Returns the slots whose names this group is copying to another, if any.
+  const std::optional<SlotSet>& GetMovingSlots() const;
+
   // Returns InvalidArgument for an unknown node.
   absl::StatusOr<proto::NodeRecord> GetNode(NodeId node_id) const;
   proto::StripeDetail GetStripeDetail(proto::StripeRecord stripe) const;
   proto::SpaceCounters GetSpace() const;
   bool AreDeletesFrozen() const;
-  // Returns whether the slot of the key is this group's.
-  bool OwnsKey(std::string_view bucket, std::string_view key) const;
   // Returns PermissionDenied unless `epoch` is that of the current lease.
   absl::Status CheckEpoch(uint64_t epoch) const;
 
+ protected:
+  // Call it after a write of `key`.
+  void InvalidateCache(std::string_view key) {
+    if (key == kOwnedSlotsKey) ownership_.reset();
+    if (key == kMovingSlotsKey) moving_slots_.reset();
+    if (key == kMembershipKey) group_.reset();
+  }
+
  private:
+  struct Ownership {
+    SlotSet slots;
+    bool is_full = false;
+  };
+
+  const Ownership& LoadOwnership() const;
+
+  mutable std::optional<GroupId> group_;
+  mutable std::optional<Ownership> ownership_;
+  mutable std::optional<std::optional<SlotSet>> moving_slots_;
   const KeyValueReader& store_;
   const LookupObserver* observer_;
   mutable size_t decoded_object_bytes_ = 0;

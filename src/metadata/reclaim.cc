@@ -114,6 +114,8 @@ absl::StatusOr<proto::ListCopiesResponse> ListTombstones(
     return true;
   };
   while (next_begin < end) state.store().Scan(std::exchange(next_begin, end), end, visit);
+  // If this group was rolled back, they may be for names that it has since given to another.
+  if (!response.copies().empty()) state.RequireCurrentRoot();
   return response;
 }
 

@@ -1,5 +1,7 @@
 #include "metadata/releases.h"
 
+#include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -7,6 +9,9 @@
 
 #include "metadata/blocks.h"
 #include "metadata/deletion_rule.h"
+#include "metadata/handlers.h"
+#include "metadata/operations.h"
+#include "metadata/release_outbox.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -46,6 +51,8 @@ void Release(Transaction& state, const proto::ReleaseRecord& record) {
     if (state.written_bytes() > kMaxWrittenBytes) {
       *remainder.add_frames() = frame;
     } else if (const auto block = find_block(frame.block_id())) {
+      // Another group's name can point to an append that a rollback of this group has lost.
+      if (!block->has_origin() && frame.offset() + frame.length() > block->length()) continue;
       ReleaseRange(state, *block, frame.offset() - frame.header_length(),
                    frame.header_length() + frame.length());
     }
@@ -71,12 +78,50 @@ std::vector<proto::ReleaseRecord> SplitExtents(const Extents& extents,
   return records;
 }
 
+// Passes extents to the outbox, and returns the records of those that need not wait there.
+std::vector<proto::ReleaseRecord> RouteExtents(Transaction& state, const Extents& extents,
+                                               std::optional<int64_t> unconfirmed_since_unix_ms) {
+  const auto must_queue = [&](const auto& extent) { return MustQueueRelease(state, extent); };
+  if (std::ranges::none_of(extents, must_queue)) {
+    return SplitExtents(extents, unconfirmed_since_unix_ms);
+  }
+  Extents immediate;
+  std::map<GroupId, Extents> queued;
+  for (const proto::Extent& extent : extents) {
+    const std::string& id = extent.block_id();
+    const GroupId owner = state.IsForeign(id) ? GetOwnerGroup(id) : state.GetGroup();
+    *(must_queue(extent) ? queued[owner] : immediate).Add() = extent;
+  }
+  for (const auto& [owner, owned_extents] : queued) {
+    for (proto::ReleaseRecord& record : SplitExtents(owned_extents, unconfirmed_since_unix_ms)) {
+      QueueRelease(state, owner, std::move(record));
+    }
+  }
+  return SplitExtents(immediate, unconfirmed_since_unix_ms);
+}
+
 }  // namespace
+
+absl::StatusOr<proto::MetaAck> ApplyReleases(Transaction& state,
+                                             const proto::ApplyReleasesRequest& request) {
+  RETURN_IF_ERROR(CheckCount("records", request.records_size(), kMaxPageEntries));
+  for (const proto::ReleaseRecord& record : request.records()) {
+    for (const std::string& block_id : record.block_ids()) {
+      if (state.FindCurrentBlock(block_id)) continue;
+      // Its CommitBlocks may still arrive, and would store a block that nobody releases.
+      ASSIGN_OR_RETURN(proto::OperationRecord marker, LoadOperation(state, block_id));
+      AbortOrphanedOperation(state, marker);
+    }
+    Release(state, record);
+  }
+  return proto::MetaAck();
+}
 
 void ReleaseExtents(Transaction& state, const Extents& extents,
                     std::optional<int64_t> unconfirmed_since_unix_ms, size_t object_count) {
   size_t record_index = 0;
-  for (const proto::ReleaseRecord& record : SplitExtents(extents, unconfirmed_since_unix_ms)) {
+  for (const proto::ReleaseRecord& record :
+       RouteExtents(state, extents, unconfirmed_since_unix_ms)) {
     if (kMaxReleasedExtents * record_index++ < object_count) {
       Release(state, record);
     } else {
@@ -86,7 +131,7 @@ void ReleaseExtents(Transaction& state, const Extents& extents,
 }
 
 void QueueUnconfirmedExtents(Transaction& state, const Extents& extents, int64_t since_unix_ms) {
-  for (const proto::ReleaseRecord& record : SplitExtents(extents, since_unix_ms)) {
+  for (const proto::ReleaseRecord& record : RouteExtents(state, extents, since_unix_ms)) {
     state.Put(MakeReleaseKey(record), record);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-// The release of the data of deleted and overwritten objects and parts.
+// The release of the data of deleted and overwritten objects and parts. With several groups, some
+// releases first wait in metadata/release_outbox.h.
 
 #include <optional>
 

@@ -94,6 +94,7 @@ absl::StatusOr<proto::ListRetainedObjectsResponse> ListRetainedObjects(
     return absl::NotFoundError("no such bucket: bucket=" + request.bucket());
   }
   proto::ListRetainedObjectsResponse response;
+  response.set_owned_slots(state.EncodeOwnedSlots());
   std::optional<proto::ObjectRecord> current;
   const auto add_entry = [&](std::string_view store_key, std::string_view value) {
     const auto retained = ParseRecord<proto::RetainedObjectRecord>(value);

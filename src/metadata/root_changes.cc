@@ -77,6 +77,17 @@ proto::RootPosition GetRootPosition(const Reader& state) {
   return position;
 }
 
+proto::RootPosition GetAppliedRootPosition(const Reader& state) {
+  const auto membership = state.Find<proto::GroupMembership>(kMembershipKey);
+  return membership ? membership->position() : GetRootPosition(state);
+}
+
+std::string GetRootClusterId(const Reader& state) {
+  const auto membership = state.Find<proto::GroupMembership>(kMembershipKey);
+  return membership ? membership->root_cluster_id()
+                    : state.GetOrDefault<proto::ClusterRecord>(kClusterKey).cluster_id();
+}
+
 bool IsPositionLost(const Reader& state, const proto::RootPosition& position) {
   const proto::RootPosition head = GetRootPosition(state);
   if (position.recovery_number() != head.recovery_number()) return false;

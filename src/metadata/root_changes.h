@@ -16,6 +16,10 @@ void RecordRootChange(Transaction& state, std::vector<std::string> shared_keys);
 // Returns the position of the root's latest change.
 proto::RootPosition GetRootPosition(const Reader& state);
 
+// In any group: the latest change of the root that it has, and the root's cluster ID.
+proto::RootPosition GetAppliedRootPosition(const Reader& state);
+std::string GetRootClusterId(const Reader& state);
+
 // Returns whether a group at `position` has a change that the root has lost without noticing.
 bool IsPositionLost(const Reader& state, const proto::RootPosition& position);
 

@@ -9,9 +9,11 @@
 #include "metadata/closed_uploads.h"
 #include "metadata/disks.h"
 #include "metadata/groups.h"
+#include "metadata/name_tables.h"
 #include "metadata/policy.h"
 #include "metadata/public_access.h"
 #include "metadata/recovery.h"
+#include "metadata/slot_state.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -115,8 +117,7 @@ void ApplyBucketChange(Transaction& state, const std::string& key,
   const std::string bucket = key.substr(1);
   std::optional<proto::BucketRecord> own = state.Find<proto::BucketRecord>(key);
   const auto has_keys = [&](Table table) {
-    const std::string prefix = MakeKey(table, bucket, kSeparator);
-    return !state.ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
+    return !ListOwnedNames(state, MakeKey(table, bucket, kSeparator), 1).empty();
   };
   const bool was_closed = own && !own->closing_id().empty();
   if (own && !value &&
@@ -229,7 +230,11 @@ absl::Status CheckStoreGroup(const Reader& state, GroupId group, GroupId group_c
                         stored_group, group));
   }
   const std::vector<GroupId> groups = ListDataGroups(state);
-  if (groups.empty() || groups.back() < group_count) return absl::OkStatus();
+  const GroupId published_count =
+      state.GetOrDefault<proto::ClusterRecord>(kClusterKey).group_count();
+  if (groups.empty() || groups.back() < std::max(group_count, published_count)) {
+    return absl::OkStatus();
+  }
   return absl::FailedPreconditionError(absl::StrFormat(
       "group %d holds objects, but the configuration has no [[metas]] with group = %d",
       groups.back(), groups.back()));
@@ -251,6 +256,9 @@ proto::SyncGroupRequest MakeSyncRequest(const Reader& state, GroupId group) {
     *request.mutable_membership() = *std::move(membership);
   }
   *request.mutable_space() = state.GetSpace();
+  if (state.Contains(kOwnedSlotsKey)) {
+    *request.mutable_slot_claims() = MakeSlotClaims(LoadSlotState(state));
+  }
   request.set_freeze_id(GetOwnFreezeId(state, request.membership()));
   for (auto& notice : state.List<proto::NodeNotice>(MakeNoticeKey(), kMaxOutboxPageCount)) {
     *request.add_notices() = std::move(notice);
@@ -272,14 +280,7 @@ absl::StatusOr<bool> ApplySyncResponse(Transaction& state, const proto::SyncGrou
       GetOwnFreezeId(state, previous) != request.freeze_id()) {
     return false;
   }
-  if (!response.owned_slots().empty()) {
-    const std::optional<std::string> owned_slots = state.store().Get(kOwnedSlotsKey);
-    if (owned_slots && owned_slots != response.owned_slots()) {
-      return absl::FailedPreconditionError(
-          "the root's slot map is not the one that this group has joined");
-    }
-    if (!owned_slots) state.PutBytes(std::string(kOwnedSlotsKey), response.owned_slots());
-  }
+  ApplySlotResponse(state, request, response);
   FollowRecovery(state, previous, response);
   ClearOutbox(state, request);
   ApplyEntries(state, response);

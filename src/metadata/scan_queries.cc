@@ -8,6 +8,7 @@
 
 #include "metadata/handlers.h"
 #include "metadata/holes.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "packing/block_origin.h"
 
@@ -67,8 +68,10 @@ absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
                                                        const proto::DumpObjectsRequest& request) {
   ObjectFilter filter(state, request);
   proto::DumpObjectsResponse response;
+  response.set_owned_slots(state.EncodeOwnedSlots());
   const std::string prefix = MakeObjectKey(request.bucket(), "");
   const auto add_object = [&](std::string_view key, std::string_view value) {
+    if (!OwnsName(state, key)) return;
     if (filter.IsOverBudget()) {
       if (response.next_page_token().empty())
         *response.mutable_next_page_token() = key.substr(prefix.size());

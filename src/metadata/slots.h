@@ -8,18 +8,25 @@
 
 #include "base/ids.h"
 #include "coding/checksum.h"
+#include "metadata/slot_set.h"
 #include "proto/records.pb.h"
 
 namespace stripeline {
-
-using SlotIndex = uint32_t;
-inline constexpr SlotIndex kSlotCount = 4096;
 
 // Part of the stored format.
 inline SlotIndex GetKeySlot(std::string_view bucket, std::string_view key) {
   // A CRC is linear, so some sets of similar keys would leave its low bits unchanged.
   constexpr uint32_t kMultiplier = 0x9E37'79B1;
   return (ExtendCrc32c(ComputeCrc32c(bucket), key) * kMultiplier) / (UINT32_MAX / kSlotCount + 1);
+}
+
+// One value for each slot.
+using SlotValues = google::protobuf::RepeatedField<uint32_t>;
+inline uint32_t GetSlotValue(const SlotValues& values, SlotIndex slot) {
+  return values[static_cast<int>(slot)];
+}
+inline uint32_t& GetSlotValue(SlotValues& values, SlotIndex slot) {
+  return values[static_cast<int>(slot)];
 }
 
 inline GroupId GetSlotGroup(const proto::SlotMap& map, SlotIndex slot) {

@@ -7,6 +7,7 @@
 #include "metadata/handlers.h"
 #include "metadata/ownership.h"
 #include "metadata/policy.h"
+#include "metadata/slot_state.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -32,8 +33,15 @@ Method DefineMethod() {
       [](StateAccess<kKind> state,
          const proto::MetaRequest& envelope) -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const Request request, ParseRequestBody<Request>(envelope));
-    if (envelope.is_partitioned())
-      RETURN_IF_ERROR(CheckOwnership(state, envelope.group_id(), request));
+    if (envelope.is_partitioned()) RETURN_IF_ERROR(CheckIdOwnership(envelope.group_id(), request));
+    if constexpr (KeyRequest<Request>) {
+      // The answer is recorded, so a late duplicate has no effect even if the slot returns.
+      if (!OwnsKeys(state, request)) {
+        MetaResponseOf<Request> redirect;
+        redirect.set_outcome(proto::OBJECT_MOVED);
+        return redirect.SerializeAsString();
+      }
+    }
     if constexpr (kNeedsSignerCheck<Request>) {
       if (IsSignerRefused(state, request.signer_access_key())) {
         MetaResponseOf<Request> refusal;
@@ -111,6 +119,7 @@ absl::StatusOr<std::string> RunMethod(Transaction& state, const Method& method,
   std::string result_key =
       MakeKey(Table::kResult, request.issued_at_unix_ms(), request.request_id());
   if (std::optional<std::string> result = state.store().Get(result_key)) return *std::move(result);
+  RETURN_IF_ERROR(CheckRequestFollowsRollback(state, request.issued_at_unix_ms()));
   ASSIGN_OR_RETURN(std::string result, method.transaction(state, request));
   state.PutBytes(std::move(result_key), result);
   return result;
@@ -141,7 +150,7 @@ absl::StatusOr<std::string> RunTransaction(KeyValueTransaction& store,
   const Method* method = FindMethod(request.method());
   STRIPELINE_CHECK(method != nullptr && method->transaction != nullptr);
   Transaction state(store, environment, request.request_id());
-  state.set_partitioned(request.is_partitioned());
+  state.set_partitioned(request.is_partitioned() || !state.OwnsAllSlots());
   state.set_root_unreachable(request.root_copy() == proto::ROOT_COPY_UNREACHABLE);
   absl::StatusOr<std::string> result = RunMethod(state, *method, request);
   RETURN_IF_ERROR(CheckRootNeed(state, request));

@@ -6,10 +6,38 @@
 #include "metadata/disk_state.h"
 #include "metadata/expiration_queue.h"
 #include "metadata/maintenance.h"
+#include "metadata/name_changes.h"
 #include "metadata/object_version.h"
 #include "metadata/root_changes.h"
 
 namespace stripeline::metadata {
+
+void Transaction::NoteWrite(const std::string& key, std::string_view value) {
+  written_bytes_ += key.size() + value.size();
+  object_versions_.erase(key);
+  if (IsSharedKey(key)) {
+    shared_keys_.push_back(key);
+    bucket_rules_.clear();
+  }
+  RecordNameChange(*this, key, value);
+  InvalidateCache(key);
+}
+
+void Transaction::AddSpaceDeltas(const proto::SpaceCounters& deltas, int64_t sign) {
+  const google::protobuf::Descriptor& type = *proto::SpaceCounters::descriptor();
+  for (int index = 0; index < type.field_count(); ++index) {
+    AddSpace(type.field(index)->number(),
+             sign * proto::SpaceCounters::GetReflection()->GetInt64(deltas, type.field(index)));
+  }
+}
+
+proto::SpaceCounters Transaction::TakeSpaceDeltas() {
+  proto::SpaceCounters deltas;
+  for (const auto& [field_number, delta] : std::exchange(space_deltas_, {})) {
+    AddToSpaceCounter(deltas, field_number, delta);
+  }
+  return deltas;
+}
 
 proto::CursorRecord& Transaction::GetCursors() {
   if (!cursors_) cursors_ = GetOrDefault<proto::CursorRecord>(kCursorKey);

@@ -69,15 +69,11 @@ class Transaction : public Reader {
     PutBytes(std::string(key), record.SerializeAsString());
   }
   void PutBytes(std::string key, std::string value = {}) {
-    written_bytes_ += key.size() + value.size();
-    object_versions_.erase(key);
-    if (IsSharedKey(key)) NoteSharedKey(key);
+    NoteWrite(key, value);
     store_.Put(std::move(key), std::move(value));
   }
   void Delete(std::string key) {
-    written_bytes_ += key.size();
-    object_versions_.erase(key);
-    if (IsSharedKey(key)) NoteSharedKey(key);
+    NoteWrite(key, /*value=*/{});
     store_.Delete(std::move(key));
   }
   // For code that takes a plain store. Its writes are not counted, and are no changes of the root.
@@ -92,6 +88,9 @@ class Transaction : public Reader {
 
   // Adds to the usage of `bucket`. Call CountObject of metadata/objects.h instead.
   void AddBucketUsage(std::string_view bucket, int64_t object_count, int64_t object_bytes);
+  void AddSpaceDeltas(const proto::SpaceCounters& deltas, int64_t sign);
+  // Returns the changes of the space counters so far, which then have no effect.
+  proto::SpaceCounters TakeSpaceDeltas();
 
   // Makes the counters of this transaction go to a shard that depends on its request ID.
   void SpreadSpaceCounters() {
@@ -125,10 +124,7 @@ class Transaction : public Reader {
   void Finish();
 
  private:
-  void NoteSharedKey(const std::string& key) {
-    shared_keys_.push_back(key);
-    bucket_rules_.clear();
-  }
+  void NoteWrite(const std::string& key, std::string_view value);
   void WriteSpaceCounters();
 
   KeyValueTransaction& store_;

@@ -13,11 +13,14 @@
 #include "metadata/handlers.h"
 #include "metadata/limits.h"
 #include "metadata/maintenance.h"
+#include "metadata/name_changes.h"
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
 #include "metadata/operations.h"
+#include "metadata/ownership.h"
 #include "metadata/policy.h"
 #include "metadata/recovery.h"
+#include "metadata/root_changes.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -60,7 +63,9 @@ absl::Status CheckSyncedCopy(Transaction& state, const std::string& write_id,
   return state.ConfirmNodeError(AddContext(status, "copy_id=" + EncodeHex(synced.copy_id())));
 }
 
-absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequest& request) {
+template <typename Request>
+absl::Status CheckWrittenBlocks(Transaction& state, const Request& request) {
+  RETURN_IF_ERROR(CheckCount("blocks", request.blocks_size(), kMaxBlocksPerWrite));
   std::set<std::string_view> ids;
   for (const proto::WrittenBlock& block : request.blocks()) {
     absl::Status status = CheckWrittenBlock(state, request.write_id(), block);
@@ -72,18 +77,33 @@ absl::Status CheckWrittenBlocks(Transaction& state, const proto::CommitWriteRequ
   return absl::OkStatus();
 }
 
-// Stores the request's blocks, and sets the extents, size and etag of an object or part.
-template <typename Record>
-Record StoreData(Transaction& state, const proto::CommitWriteRequest& request) {
-  Record record;
+// Stores the request's dedicated blocks, and returns their extents.
+template <typename Request>
+Extents StoreBlocks(Transaction& state, const Request& request) {
+  Extents extents;
   for (const proto::WrittenBlock& written : request.blocks()) {
     proto::BlockRecord block = MakeDataBlock(state, written, request.bucket());
     block.set_key(request.key());
     InsertBlock(state, block);
-    proto::Extent& extent = *record.add_extents();
+    proto::Extent& extent = *extents.Add();
     extent.set_block_id(block.block_id());
     extent.set_length(block.length());
   }
+  return extents;
+}
+
+// Stores the request's blocks, and sets the extents, size and etag of an object or part.
+template <typename Record>
+Record StoreData(Transaction& state, const proto::CommitWriteRequest& request) {
+  Record record;
+  if (!request.write_id().empty()) {
+    *record.mutable_extents() =
+        state.GetOrDefault<proto::OperationRecord>(MakeKey(Table::kOperation, request.write_id()))
+            .foreign_extents();
+    // So this group becomes a witness of the root's CommitBlocks.
+    if (!record.extents().empty()) state.PreferCurrentRoot();
+  }
+  record.mutable_extents()->MergeFrom(StoreBlocks(state, request));
   record.mutable_extents()->MergeFrom(request.frames());
   for (const auto& extent : record.extents()) record.set_size(record.size() + extent.length());
   record.set_etag(request.etag());
@@ -124,6 +144,8 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
     }
   }
   state.Put(key, part);
+  RecordChildChange(state, MakeUploadKey(request.bucket(), request.key(), request.upload_id()),
+                    key);
   return proto::OBJECT_OK;
 }
 
@@ -183,7 +205,7 @@ absl::StatusOr<proto::ObjectChangeResponse> PublishWrite(Transaction& state,
                                                          Extents& released) {
   const bool is_part = !request.upload_id().empty();
   RETURN_IF_ERROR(CheckObjectKey(request.key()));
-  RETURN_IF_ERROR(CheckCount("blocks", request.blocks_size(), kMaxBlocksPerWrite));
+  if (!OwnsKeys(state, request)) return MakeChangeResponse(state, proto::OBJECT_MOVED);
   if (is_part && (request.part_number() == 0 || request.part_number() > kMaxPartCount)) {
     return absl::InvalidArgumentError(
         absl::StrCat("part_number=", request.part_number(), " is not in 1..", kMaxPartCount));
@@ -214,7 +236,28 @@ absl::StatusOr<proto::MetaAck> OpenWrite(Transaction& state,
   for (const proto::CopyLocation& copy : request.copies()) {
     RETURN_IF_ERROR(ListCopy(state, write, copy.node_id(), copy.copy_id()));
   }
+  RETURN_IF_ERROR(
+      CheckCount("foreign_extents", request.foreign_extents_size(), kMaxBlocksPerWrite));
+  for (const proto::Extent& extent : request.foreign_extents()) {
+    RETURN_IF_ERROR(CheckId("the block_id of a foreign extent", extent.block_id()));
+  }
+  if (write.foreign_extents().empty()) *write.mutable_foreign_extents() = request.foreign_extents();
   StoreOpenOperation(state, write);
+  return proto::MetaAck();
+}
+
+absl::StatusOr<proto::MetaAck> CommitBlocks(Transaction& state,
+                                            const proto::CommitBlocksRequest& request) {
+  ASSIGN_OR_RETURN(proto::OperationRecord write, LoadUnfinishedWrite(state, request.write_id()));
+  RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
+  // See ApplyReleases.
+  for (const proto::WrittenBlock& block : request.blocks()) {
+    RETURN_IF_ERROR(LoadUnfinishedWrite(state, block.block_id()).status());
+  }
+  StoreBlocks(state, request);
+  FinishOperation(state, write, proto::OPERATION_COMMITTED);
+  // Each group that applies this change is a durable witness of it.
+  RecordRootChange(state, /*shared_keys=*/{});
   return proto::MetaAck();
 }
 

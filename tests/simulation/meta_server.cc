@@ -100,9 +100,9 @@ Task<absl::StatusOr<bool>> MetaServer::FreezeIfLost(const proto::HistoryMark& ma
 
 Task<absl::Status> MetaServer::Run() {
   // This member is always the writer.
-  MetaClient root(executor(), nullptr, world_.config);
+  MetaGroups clients(executor(), nullptr, world_.config);
   MetaService service(*this, /*query_writer=*/nullptr, GetQuarantineDuration(), kWriteTimeout,
-                      {.group = group_, .group_count = world_.group_count, .root = &root});
+                      {.group = group_, .group_count = world_.group_count, .clients = &clients});
   RpcServer server(executor(), nullptr);
   server.Register<proto::MetaRequest>([&](proto::MetaRequest request, const ServerCall& call) {
     // Only nodes have a certificate name.
@@ -114,7 +114,10 @@ Task<absl::Status> MetaServer::Run() {
   Spawn(service.CollectGarbageForever());
   Spawn(service.ExpireRecordsForever());
   Spawn(service.MigrateRecordsForever());
-  if (world_.group_count > 1) Spawn(service.groups().RunForever());
+  if (world_.group_count > 1) {
+    Spawn(service.groups().RunForever());
+    Spawn(service.MoveSlotsForever());
+  }
   co_await service.AdvanceTimeForever();
   co_return absl::OkStatus();
 }

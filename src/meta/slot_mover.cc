@@ -1,0 +1,117 @@
+#include "meta/slot_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "metadata/slot_moves.h"
+#include "metadata/slot_purges.h"
+
+namespace stripeline {
+namespace {
+
+using metadata::Reader;
+using metadata::Transaction;
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
+
+Task<void> SlotMover::MoveSlotsForever() {
+  while (true) {
+    co_await writer_.WaitUntilDue([](const Reader& state) {
+      return state.Contains(metadata::kOutgoingMoveKey) || metadata::FindMoveDestination(state);
+    });
+    if (!(co_await RunMoveStep()).ok()) co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<void> SlotMover::PurgeNamesForever() {
+  while (true) {
+    co_await writer_.WaitUntilDue(metadata::IsPurgeDue);
+    if (!(co_await writer_.RunStep(metadata::PurgeNames)).ok()) co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<absl::Status> SlotMover::RunMoveStep() {
+  std::optional<proto::OutgoingMove> move;
+  const auto read_request = [&](const Reader& state) {
+    move = state.Find<proto::OutgoingMove>(metadata::kOutgoingMoveKey);
+    return move ? metadata::MakeImportRequest(state, *move) : proto::ImportNamesRequest();
+  };
+  CO_ASSIGN_OR_RETURN(proto::ImportNamesRequest request, co_await writer_.Read(read_request));
+  if (!move) co_return co_await writer_.RunStep(metadata::StartMove);
+  const absl::Status status = co_await SendRequest(*move, std::move(request));
+  if (const std::string cause(status.message()); cause != move->delay_cause()) {
+    if (!status.ok()) spdlog::warn("the move of slots is delayed: {}", cause);
+    CO_RETURN_IF_ERROR(co_await writer_.RunStep([cause](Transaction& state) {
+      metadata::SetDelayCause(state, cause);
+      return absl::OkStatus();
+    }));
+  }
+  co_return status;
+}
+
+Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
+                                          proto::ImportNamesRequest request) {
+  const std::string previous_batch_id = request.previous_batch_id();
+  CO_ASSIGN_OR_RETURN(const proto::ImportNamesResponse response,
+                      co_await writer_.Call(move.destination_group(), std::move(request)));
+  const bool is_applied = response.batch_id() == move.batch_id();
+  if (response.state() == proto::ImportNamesResponse::COPYING) {
+    if (is_applied) co_return co_await StoreNextBatch(move);
+    if (response.batch_id() == previous_batch_id) {
+      co_return absl::UnavailableError("the destination is removing earlier names of the slots");
+    }
+  }
+  // The root may already know of the rollback that has caused this answer.
+  if (!is_applied) CO_RETURN_IF_ERROR(co_await writer_.CatchUpWithRoot());
+  spdlog::info(
+      "ending a move of slots: destination_group={} slot_count={} record_count={} state={}",
+      move.destination_group(), SlotSet(move.slots()).size(), move.copied_record_count(),
+      proto::ImportNamesResponse::State_Name(response.state()));
+  co_return co_await writer_.RunStep(
+      [move, response](Transaction& state) { return metadata::EndMove(state, move, response); });
+}
+
+Task<absl::Status> SlotMover::StoreNextBatch(const proto::OutgoingMove& move) {
+  const absl::Status witness_status = co_await AdvanceWitnessRound(move);
+  if (witness_.is_complete && move.cursor().is_finished()) co_return co_await HandOverSlots(move);
+  const auto read_batch = [&](const Reader& state) { return metadata::ReadNextBatch(state, move); };
+  CO_ASSIGN_OR_RETURN(auto result, co_await writer_.Read(read_batch));
+  CO_ASSIGN_OR_RETURN(metadata::NameBatch batch, std::move(result));
+  if (batch.is_complete && move.cursor().is_finished()) co_await Sleep(kRetryInterval);
+  CO_RETURN_IF_ERROR(co_await writer_.RunStep([move, batch = std::move(batch)](Transaction& state) {
+    return metadata::StoreBatch(state, move, batch);
+  }));
+  co_return move.cursor().is_finished() ? witness_status : absl::OkStatus();
+}
+
+Task<absl::Status> SlotMover::AdvanceWitnessRound(const proto::OutgoingMove& move) {
+  if (witness_.move_id != move.move_id()) witness_ = {.move_id = move.move_id()};
+  if (!witness_.end_time) {
+    CO_ASSIGN_OR_RETURN(witness_.end_time, co_await writer_.BeginWitnessRound());
+  } else if (!witness_.is_complete && Clock::now() >= *witness_.end_time) {
+    CO_RETURN_IF_ERROR(co_await writer_.EndWitnessRound());
+    witness_.is_complete = true;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SlotMover::HandOverSlots(const proto::OutgoingMove& move) {
+  const absl::Status status = co_await writer_.RunStep(
+      [move](Transaction& state) { return metadata::HandOverSlots(state, move); },
+      /*is_bulk=*/false);
+  if (!absl::IsFailedPrecondition(status)) co_return status;
+  // As any writer that meets a closed bucket. A deletion that is still running starts again.
+  CO_ASSIGN_OR_RETURN(const auto buckets, co_await writer_.Read(metadata::ListClosedBuckets));
+  for (const proto::BucketRecord& bucket : buckets) {
+    proto::ReopenBucketRequest request;
+    request.set_bucket(bucket.name());
+    request.set_closing_id(bucket.closing_id());
+    CO_RETURN_IF_ERROR((co_await writer_.Call(kRootGroup, std::move(request))).status());
+  }
+  co_return status;
+}
+
+}  // namespace stripeline

@@ -1,0 +1,123 @@
+#include "metadata/slot_purges.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "metadata/name_tables.h"
+#include "metadata/recovery.h"
+#include "metadata/slot_state.h"
+#include "metadata/slots.h"
+
+namespace stripeline::metadata {
+namespace {
+
+// The writer's event loop runs each step, so these bound the delay of customers' transactions.
+constexpr uint64_t kMaxTrimmedCount = 2000;
+constexpr size_t kMaxReadCount = 4000;
+constexpr size_t kMaxPurgedCount = 1000;
+constexpr size_t kMaxPurgedBytes = kMiB;
+
+constexpr std::string_view kChangeLogStartKey = "Mslot_change_start";
+
+// Returns the first logged change that is still needed.
+uint64_t GetNeededSequence(const Reader& state, const proto::CursorRecord& cursors) {
+  const auto move = state.Find<proto::OutgoingMove>(kOutgoingMoveKey);
+  return move ? move->first_change_sequence() : cursors.next_name_change_sequence();
+}
+
+uint64_t GetChangeLogStart(const Reader& state) {
+  return state.GetOrDefault<proto::QueuePosition>(kChangeLogStartKey).first_sequence();
+}
+
+bool PrecedesRecovery(const Reader& state, const proto::IncomingMove& move) {
+  return move.recovery_number() != ReadRecoveryNumber(state);
+}
+
+// Until the freeze ends, a restore of the other group may make these names the only ones.
+bool MayDropSupersededSlots(const Reader& state, const proto::SlotState& slots) {
+  return !slots.superseded_slots().empty() && !state.AreDeletesFrozen() &&
+         !state.Contains(kOutgoingMoveKey);
+}
+
+void DropSupersededSlots(proto::SlotState& slots) {
+  proto::SlotPurge& purge = *slots.add_purges();
+  purge.set_slots(slots.superseded_slots());
+  purge.set_is_counted(true);
+  SlotSet(purge.slots()).ForEach([&](SlotIndex slot) {
+    GetSlotValue(*slots.mutable_generations(), slot) = 0;
+    GetSlotValue(*slots.mutable_successor_groups(), slot) = kRootGroup;
+  });
+  slots.clear_superseded_slots();
+}
+
+void PurgePage(Transaction& state, proto::SlotPurge& purge) {
+  std::vector<std::string> keys;
+  size_t value_bytes = 0;
+  ScanNames(state, SlotSet(purge.slots()), /*with_children=*/false, kMaxReadCount,
+            *purge.mutable_cursor(), [&](std::string_view key, std::string_view value) {
+              if (keys.size() == kMaxPurgedCount || value_bytes >= kMaxPurgedBytes) return false;
+              keys.emplace_back(key);
+              value_bytes += value.size();
+              return true;
+            });
+  for (const std::string& key : keys) {
+    if (state.written_bytes() > kMaxPurgedBytes) {
+      purge.clear_cursor();
+      purge.mutable_cursor()->set_key(key);
+      break;
+    }
+    RemoveTransferredRecord(state, key);
+  }
+  if (!purge.is_counted()) state.TakeSpaceDeltas();
+}
+
+}  // namespace
+
+void CancelImports(Transaction& state, proto::SlotState& slots,
+                   absl::FunctionRef<bool(const proto::IncomingMove&)> is_selected) {
+  for (int index = slots.incoming_moves_size() - 1; index >= 0; --index) {
+    const proto::IncomingMove& move = slots.incoming_moves(index);
+    if (!is_selected(move)) continue;
+    proto::ImportNamesResponse cancelled;
+    cancelled.set_state(proto::ImportNamesResponse::CANCELLED);
+    state.Put(MakeKey(Table::kFinishedImport, move.move_id()), cancelled);
+    slots.add_purges()->set_slots(move.slots());
+    slots.mutable_incoming_moves()->DeleteSubrange(index, 1);
+  }
+}
+
+void TrimNameChanges(Transaction& state) {
+  const uint64_t begin = GetChangeLogStart(state);
+  const uint64_t end =
+      std::min(GetNeededSequence(state, state.GetCursors()), begin + kMaxTrimmedCount);
+  if (begin == end) return;
+  for (uint64_t sequence = begin; sequence < end; ++sequence) {
+    state.Delete(MakeKey(Table::kNameChange, sequence));
+  }
+  proto::QueuePosition position;
+  position.set_first_sequence(end);
+  state.Put(kChangeLogStartKey, position);
+}
+
+bool IsPurgeDue(const Reader& state) {
+  const auto slots = state.GetOrDefault<proto::SlotState>(kSlotStateKey);
+  return !slots.purges().empty() || MayDropSupersededSlots(state, slots) ||
+         std::ranges::any_of(slots.incoming_moves(),
+                             [&](const auto& move) { return PrecedesRecovery(state, move); }) ||
+         GetChangeLogStart(state) <
+             GetNeededSequence(state, state.GetOrDefault<proto::CursorRecord>(kCursorKey));
+}
+
+absl::Status PurgeNames(Transaction& state) {
+  TrimNameChanges(state);
+  proto::SlotState slots = LoadSlotState(state);
+  CancelImports(state, slots, [&](const auto& move) { return PrecedesRecovery(state, move); });
+  if (MayDropSupersededSlots(state, slots)) DropSupersededSlots(slots);
+  if (slots.purges().empty()) return absl::OkStatus();
+  PurgePage(state, *slots.mutable_purges(0));
+  if (slots.purges(0).cursor().is_finished()) slots.mutable_purges()->DeleteSubrange(0, 1);
+  StoreSlotState(state, slots);
+  return absl::OkStatus();
+}
+
+}  // namespace stripeline::metadata
