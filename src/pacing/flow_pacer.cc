@@ -94,7 +94,7 @@ void FlowPacer::EndConnection(const TransportSample& sample, TimePoint now) {
   if (sample.sent_packet_count > 0) ChargeKernelTraffic(sample);
   ExcludeEarlierTraffic({});
   in_flight_ = 0;
-  is_window_limited_ = false;
+  is_window_limited_ = is_path_limited_ = false;
 }
 
 FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pending_bytes,
@@ -103,7 +103,7 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   ChargeKernelTraffic(sample);
   const double earlier_in_flight =
       std::exchange(in_flight_, GetWireBytes(sample, sample.unacknowledged_bytes));
-  if (in_flight_ < earlier_in_flight && can_catch_up()) RecordWindowFloor();
+  if (in_flight_ < earlier_in_flight) RecordWindowFloor();
   if (rate_ == 0) return {.retry_at = TimePoint::max()};
   if (has_min_rate_) UpdateQueuedMode();
 
@@ -113,8 +113,10 @@ FlowPacer::Decision FlowPacer::Decide(const TransportSample& sample, uint64_t pe
   is_window_limited_ = excess_bytes > window_extension_;
   const uint64_t bytes = is_window_limited_ ? 0 : ClipToPeerWindow(sample, frame_bytes);
   max_peer_window_bytes_ = std::max(max_peer_window_bytes_, sample.peer_window_bytes);
+  is_path_limited_ = false;
   if (bytes == 0 && !is_window_limited_) return {.retry_at = now + AdaptPeerWindowPollInterval()};
   const double price = GetWireBytes(sample, bytes > 0 ? bytes : frame_bytes);
+  is_path_limited_ = excess_bytes > 0 || price > GetMaxBalance();
   if (price > GetMaxBalance()) {
     // The frame cannot be paid for until an acknowledgement is seen. Look for it before the balance
     // stops growing.
@@ -139,16 +141,16 @@ void FlowPacer::RecordWrite(const TransportSample& sample, uint64_t bytes) {
   written_ += price;
   written_at_ = updated_at_;
   in_flight_ += price;
+  is_path_limited_ = false;
   if (has_min_rate_) UpdateQueuedMode();
 }
 
 void FlowPacer::UpdateQueuedMode() {
   bool is_delayed = is_queued() && in_flight_ > GetForwardAllowance(cost_, rate_);
   if (const Duration period = updated_at_ - period_start_; period >= kCapWindow) {
-    is_delayed |= !is_queued() && in_flight_ > 0 &&
-                  written_ - period_start_written_ < kMinRateFraction * rate_ * ToSeconds(period);
+    is_delayed |= period_blocked_s_ > (1 - kMinRateFraction) * ToSeconds(period);
     period_start_ = updated_at_;
-    period_start_written_ = written_;
+    period_blocked_s_ = 0;
   }
   if (is_delayed) queued_until_ = updated_at_ + kCapWindow;
 }
@@ -218,6 +220,7 @@ void FlowPacer::Refill(TimePoint now) {
   updated_at_ = now;
   const double forfeited = std::max(0.0, forward_balance_ + earned - GetMaxBalance());
   forfeited_ += forfeited;
+  if (is_path_limited_ && rate_ > 0) period_blocked_s_ += forfeited / rate_;
   window_extension_ *= std::exp(-elapsed_s / ToSeconds(kWindowExtensionDecayTime));
   if (is_window_limited_) {
     window_extension_ = std::min(window_extension_ + (kWindowExtensionGain * forfeited),

@@ -38,7 +38,7 @@ struct TransportSample {
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
 //
 // Behind a standing queue those limits leave one frame per round trip. A flow with a minimum rate
-// then changes to the *queued* mode: it earns only that rate, and may keep one window's worth of it
+// that falls below it for that cause changes to the *queued* mode: it earns only that rate, and may keep one window's worth of it
 // in flight. The two together are at most the granted rate, so the guarantee still holds.
 class FlowPacer {
  public:
@@ -111,7 +111,8 @@ class FlowPacer {
     double bytes = 0;
   };
 
-  bool can_catch_up() const { return !has_min_rate_; }
+  // The floors do not cover a window that starts in the queued mode.
+  bool can_catch_up() const { return updated_at_ >= queued_until_ + kCapWindow; }
   bool is_queued() const { return updated_at_ < queued_until_; }
   double earned_rate() const { return is_queued() ? kMinRateFraction * rate_ : rate_; }
   // What may be in flight beyond the allowance.
@@ -132,10 +133,12 @@ class FlowPacer {
   double rate_ = 0;
   TimePoint updated_at_;
   TimePoint written_at_;
-  TimePoint queued_until_;
-  // The period over which the rate is compared with the minimum, and `written_` at its start.
+  TimePoint queued_until_ = TimePoint::min();
+  // The period over which the rate is compared with the minimum, and the time of its grant that the
+  // flow has lost to a queue on its path. A wait for input or for the receiver does not count.
   TimePoint period_start_;
-  double period_start_written_ = 0;
+  double period_blocked_s_ = 0;
+  bool is_path_limited_ = false;  // As of the last decision.
   // All in wire bytes.
   double forward_balance_ = 0;
   double reverse_balance_ = 0;

@@ -184,6 +184,28 @@ TEST_P(FlowPacerRateTest, GainsAMinimumRateWhileItRuns) {
   EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()));
 }
 
+TEST_P(FlowPacerRateTest, KeepsItsWholeRateAfterASlowStart) {
+  PathModel path(GetParam() / 10, 2ms, /*has_min_rate=*/true);
+  path.Run(DrawNoDelay, 900ms);
+  path.pacer().SetRate(GetParam(), TimePoint(900ms));
+  path.Run(DrawNoDelay, 9100ms);
+  EXPECT_GT(path.GetMeanRate(), 0.9 * GetParam());
+}
+
+TEST_P(FlowPacerRateTest, NoWindowExceedsTheGuaranteeWhileQueuesComeAndGo) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SeededRandom random(seed);
+    PathModel path(GetParam(), 50us, /*has_min_rate=*/true);
+    for (int phase = 0; phase < 12; ++phase) {
+      path.set_queue_delay(FromSeconds(random.DrawFraction() * (phase % 2 == 0 ? 0.6 : 0.005)));
+      path.Run([&] { return random.DrawFraction() < 0.002 ? Duration(80ms) : Duration(); },
+               FromSeconds(3 * random.DrawFraction()));
+    }
+    EXPECT_LE(path.GetPeakWindowBytes(), GetParam() + GetForwardAllowance(path.cost(), GetParam()))
+        << seed;
+  }
+}
+
 // About three pauses of 80 ms in a second, like 64 KiB reads on a 5 Mbit/s link.
 std::function<Duration()> MakeReadPauses(SeededRandom& random, double probability) {
   return [&random, probability] {
@@ -203,7 +225,7 @@ TEST_P(FlowPacerPauseTest, MakesUpForPausesWithinEveryWindow) {
   double rate_sum = 0;
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SeededRandom random(seed);
-    PathModel path(rate, 50us);
+    PathModel path(rate, 50us, /*has_min_rate=*/seed % 2 == 1);
     path.Run(MakeReadPauses(random, pause_probability));
     const double allowance = GetForwardAllowance(path.cost(), rate);
     ASSERT_LE(path.GetPeakWindowBytes(), rate + allowance) << seed;
