@@ -17,6 +17,7 @@ PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_opti
                        double base_share, GetLinkRate get_archival_rate)
     : channel_(channel),
       scheduler_(channel.directory().topology(), ledger_options),
+      slowdowns_(channel.directory().topology()),
       shares_(channel.directory().topology(),
               {.base_share = base_share,
                .urgent_share = ledger_options.share_override,
@@ -59,6 +60,9 @@ std::shared_ptr<PlanExecution> PlanRunner::CreateExecution(const Plan& plan, Pla
                                                            TransferId grant) {
   bindings.get_address = [this](NodeId node) { return directory().GetAddress(node); };
   const auto release_flow = [this, grant](size_t flow_index) {
+    if (const Transfer* transfer = scheduler_.Find(grant)) {
+      slowdowns_.RecordFlowEnd(*transfer, flow_index, scheduler_.GetProgress(grant));
+    }
     scheduler_.ReleaseFlow(grant, flow_index);
     has_events_.Set();
   };
@@ -71,6 +75,10 @@ Task<void> PlanRunner::RunScheduler() {
   while (!waiting_plans_.empty() || scheduler_.size() > 0) {
     has_events_.Reset();
     const TimePoint now = Clock::now();
+    if (slowdowns_.Update(now)) {
+      slowdowns_.ApplyTo(scheduler_);
+      ++slowdown_revision_;
+    }
     if (now >= scheduler_.next_round_time()) {
       PublishRates();
       UpdateBudgets(now);

@@ -16,6 +16,7 @@
 #include "net/async.h"
 #include "planning/plan.h"
 #include "scheduling/repair_shares.h"
+#include "scheduling/slowdown_estimator.h"
 #include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {
@@ -55,6 +56,9 @@ class PlanRunner {
   ControlChannel& channel() { return channel_; }
   // For topology(), in which only nodes that can run a task are alive, is_settled() and epoch().
   const NodeDirectory& directory() const { return channel_.directory(); }
+  const SlowdownEstimator& slowdowns() const { return slowdowns_; }
+  // Grows with each change of slowdowns().
+  uint64_t slowdown_revision() const { return slowdown_revision_; }
 
  private:
   struct WaitingPlan {
@@ -75,6 +79,8 @@ class PlanRunner {
 
   ControlChannel& channel_;
   TransferScheduler scheduler_;
+  SlowdownEstimator slowdowns_;
+  uint64_t slowdown_revision_ = 0;
   RepairShares shares_;
   GetLinkRate get_archival_rate_;
   TimePoint next_load_update_time_;

@@ -230,8 +230,11 @@ PlanningContext Repairer::GetPlanningContext() {
         std::make_unique<ReplicaPlacer>(space_.repair_topology(), services_.options.placement);
     compaction_placer_ =
         std::make_unique<ReplicaPlacer>(space_.compaction_topology(), services_.options.placement);
-    prices_ = idle_prices_ = ComputeIdlePrices(topology(), topology().GetLinkCaps());
-    queued_block_counts_.resize(prices_.size());
+    prices_.SetTopology(topology());
+  }
+  if (slowdown_revision_ != services_.runner.slowdown_revision()) {
+    slowdown_revision_ = services_.runner.slowdown_revision();
+    prices_.ApplySlowdowns(services_.runner.slowdowns());
   }
   if (state_revision_ != directory.state_revision()) {
     state_revision_ = directory.state_revision();
@@ -240,7 +243,7 @@ PlanningContext Repairer::GetPlanningContext() {
     space_.UpdateStates(topology(), services_.cluster.view(), Clock::now());
   }
   return {.topology = &space_.compaction_topology(),
-          .prices = prices_,
+          .prices = prices_.prices(),
           .max_pieces_per_rack = services_.options.max_pieces_per_rack};
 }
 
@@ -271,14 +274,8 @@ RepairContext Repairer::MakeContext(const ProtectionGroup& group, const FailureH
 }
 
 void Repairer::CountPlan(const Plan& plan, int count) {
-  const uint64_t length = std::ranges::max(plan.outputs, {}, &PlanOutput::length).length;
-  for (const Flow& flow : ListFlows(plan)) {
-    const auto block_count = static_cast<int>((flow.bytes + length - 1) / length);
-    topology().VisitPath(flow.source, flow.destination, [&](LinkId link) {
-      queued_block_counts_[link] += count * block_count;
-      prices_[link] = idle_prices_[link] * (1 + queued_block_counts_[link]);
-    });
-  }
+  prices_.CountFlows(ListFlows(plan),
+                     std::ranges::max(plan.outputs, {}, &PlanOutput::length).length, count);
 }
 
 Task<std::optional<absl::Status>> Repairer::RunStep(const ProtectionGroup& group,

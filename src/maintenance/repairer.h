@@ -12,10 +12,10 @@
 #include "maintenance/maintenance.h"
 #include "maintenance/metrics.h"
 #include "maintenance/repair_store.h"
-#include "pricing/link_prices.h"
 #include "repair/repair_step.h"
 #include "repair/scan_cache.h"
 #include "repair/space_budget.h"
+#include "scheduling/backlog_prices.h"
 
 namespace stripeline {
 
@@ -109,11 +109,8 @@ class Repairer {
   SpaceBudget space_;
   std::unique_ptr<ReplicaPlacer> placer_;
   std::unique_ptr<ReplicaPlacer> compaction_placer_;
-  LinkPrices idle_prices_;
-  // By LinkId: the blocks that running and waiting plans put on the link, and the prices that
-  // follow.
-  std::vector<int> queued_block_counts_;
-  LinkPrices prices_;
+  BacklogPrices prices_;
+  uint64_t slowdown_revision_ = 0;
 };
 
 }  // namespace stripeline

@@ -38,8 +38,9 @@ struct TransportSample {
 // window that ends now stays within the guarantee. See kCatchUpTime and journal/scheduling.md.
 //
 // Behind a standing queue those limits leave one frame per round trip. A flow with a minimum rate
-// that falls below it for that cause changes to the *queued* mode: it earns only that rate, and may keep one window's worth of it
-// in flight. The two together are at most the granted rate, so the guarantee still holds.
+// that falls below it for that cause changes to the *queued* mode: it earns only that rate, and may
+// keep one window's worth of it in flight. The two together are at most the granted rate, so the
+// guarantee still holds.
 class FlowPacer {
  public:
   struct Decision {

@@ -308,11 +308,9 @@ std::vector<AttemptId> BatchEngine::FindStarvedAttempts() {
 }
 
 void BatchEngine::ApplySlowdowns() {
-  transfers_.SetClusterSlowdown(slowdowns_.GetClusterSlowdown());
+  slowdowns_.ApplyTo(transfers_);
   for (RackId rack = 0; rack < topology_.rack_count(); ++rack) {
     const double slowdown = slowdowns_.GetRackSlowdown(rack);
-    transfers_.SetSlowdown(GetUplinkOut(rack), slowdown);
-    transfers_.SetSlowdown(GetUplinkIn(rack), slowdown);
     pricer_.SetReceiverSlowdown(GetUplinkIn(rack), slowdown);
     // The uplink stands for what the nodes have in common.
     for (const NodeId node : topology_.nodes_in_rack(rack)) {

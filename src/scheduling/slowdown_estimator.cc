@@ -91,6 +91,14 @@ bool SlowdownEstimator::Update(TimePoint now) {
   return true;
 }
 
+void SlowdownEstimator::ApplyTo(TransferScheduler& scheduler) const {
+  scheduler.SetClusterSlowdown(cluster_slowdown_);
+  for (RackId rack = 0; rack < topology_->rack_count(); ++rack) {
+    scheduler.SetSlowdown(GetUplinkOut(rack), GetRackSlowdown(rack));
+    scheduler.SetSlowdown(GetUplinkIn(rack), GetRackSlowdown(rack));
+  }
+}
+
 double SlowdownEstimator::GetSenderSlowdown(std::span<const Flow> flows) const {
   if (node_slowdowns_.empty()) return 1;
   double slowdown = 1;

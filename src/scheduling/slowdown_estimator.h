@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "planning/plan_flows.h"
-#include "scheduling/transfer.h"
+#include "scheduling/transfer_scheduler.h"
 #include "topology/topology.h"
 
 namespace stripeline {
@@ -27,6 +27,7 @@ class SlowdownEstimator {
   void RecordFlowEnd(const Transfer& transfer, size_t flow_index, const TransferProgress& progress);
   // Returns whether an estimate has changed, which happens at most a few times a second.
   bool Update(TimePoint now);
+  void ApplyTo(TransferScheduler& scheduler) const;
 
   // The median itself, if it is clearly above 1: then the machines, not the links, limit the batch.
   double GetClusterSlowdown() const { return cluster_slowdown_; }

@@ -8,7 +8,7 @@
 
 #include "placement/random.h"
 #include "planning/plan_flows.h"
-#include "pricing/link_prices.h"
+#include "scheduling/backlog_prices.h"
 #include "scheduling/transfer_scheduler.h"
 
 namespace stripeline {
@@ -34,9 +34,8 @@ class RebuildModel {
       : request_(std::move(request)),
         random_(request_.seed),
         placer_(topology(), request_.placement),
-        scheduler_(topology(), {.share_override = kRebuildShare}),
-        idle_prices_(ComputeIdlePrices(topology(), topology().GetLinkCaps())),
-        prices_(idle_prices_) {
+        scheduler_(topology(), {.share_override = kRebuildShare}) {
+    prices_.SetTopology(topology());
     for (const LinkId link : topology().links()) {
       if (link < request_.customer_rates.size()) {
         scheduler_.SetCustomerLoad(link, request_.customer_rates[link]);
@@ -74,7 +73,7 @@ class RebuildModel {
  private:
   struct Repair {
     Transfer transfer;
-    double block_bytes = 0;
+    uint64_t block_bytes = 0;
   };
 
   const Topology& topology() const { return request_.topology; }
@@ -98,7 +97,7 @@ class RebuildModel {
 
   PlanningContext GetContext() const {
     return {.topology = &topology(),
-            .prices = prices_,
+            .prices = prices_.prices(),
             .max_pieces_per_rack = request_.max_pieces_per_rack};
   }
 
@@ -138,18 +137,10 @@ class RebuildModel {
     }
     (is_stripe ? result_.piece_bytes : result_.replica_bytes) += bytes;
     result_.cross_rack_bytes += static_cast<double>(ComputeCrossRackBytes(*plan, topology()));
-    const Repair& repair = waiting_.emplace_back(scheduler_.CreateTransfer(*plan),
-                                                 bytes / static_cast<double>(plan->outputs.size()));
-    AddBacklog(repair.transfer, repair.block_bytes);
-  }
-
-  // A link's price grows with the blocks that wait for it. A negative `block_bytes` removes them.
-  void AddBacklog(const Transfer& transfer, double block_bytes) {
-    for (const Flow& flow : transfer.flows) {
-      topology().VisitPath(flow.source, flow.destination, [&](LinkId link) {
-        prices_[link] += idle_prices_[link] * static_cast<double>(flow.bytes) / block_bytes;
-      });
-    }
+    const Repair& repair =
+        waiting_.emplace_back(scheduler_.CreateTransfer(*plan),
+                              std::ranges::max(plan->outputs, {}, &PlanOutput::length).length);
+    prices_.CountFlows(repair.transfer.flows, repair.block_bytes, 1);
   }
 
   void RunRound(TimePoint now) {
@@ -181,7 +172,7 @@ class RebuildModel {
     return absl::erase_if(running_, [&](const auto& entry) {
              const auto [id, block_bytes] = entry;
              if (scheduler_.GetProgress(id).GetRemainingFraction(now) > 0) return false;
-             AddBacklog(*scheduler_.Find(id), -block_bytes);
+             prices_.CountFlows(scheduler_.Find(id)->flows, block_bytes, -1);
              scheduler_.Remove(id);
              return true;
            }) > 0;
@@ -206,11 +197,10 @@ class RebuildModel {
   SeededRandom random_;
   ReplicaPlacer placer_;
   TransferScheduler scheduler_;
-  LinkPrices idle_prices_;
-  LinkPrices prices_;
+  BacklogPrices prices_;
   std::vector<size_t> tasks_;  // Indexes of stripes, and above those of replicated blocks.
   std::list<Repair> waiting_;
-  absl::btree_map<TransferId, double> running_;  // Repair::block_bytes.
+  absl::btree_map<TransferId, uint64_t> running_;  // Repair::block_bytes.
   RebuildResult result_;
 };
 
