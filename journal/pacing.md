@@ -214,7 +214,7 @@ Checked against `tcp(7)` and `socket(7)` of man-pages 6.03, and excerpts of `tcp
 | Its balance plus its unacknowledged bytes stay under one frame plus 20 ms of its rate. | The scheduler reserves this allowance beside the rate. |
 | After a pause it may overdraw by 100 ms of its rate, as far as the last 1 s window allows. | It makes up for reads and waits for a CPU. The grant lasts until the overdraft is repaid. |
 | It keeps one frame plus four bandwidth-delay products in flight, and up to the allowance if that costs throughput. | It stops for a short queue, and keeps its rate up to a round trip of about 15 ms. |
-| Behind a standing queue, a repair flow sends at half its rate. So does an archival flow once uploads take half of a link on its path. | Neither starves. |
+| A repair flow that has lost half of a second to a standing queue sends at half its rate. So does an archival flow once uploads take half of a link on its path. | Neither starves. |
 | It starts with Reno, and changes to BBR, where allowed, if losses hold it back. | 0.1% loss costs about a tenth of 1 Gbit/s. |
 
 A **frame** is 2 ms of the lowest cap on the path, or 6 ms inside a rack: 1 to 180 segments.

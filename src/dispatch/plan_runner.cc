@@ -16,7 +16,8 @@ constexpr float kMinPayloadFraction = 0.15;
 PlanRunner::PlanRunner(ControlChannel& channel, const LedgerOptions& ledger_options,
                        double base_share, GetLinkRate get_archival_rate)
     : channel_(channel),
-      scheduler_(channel.directory().topology(), ledger_options),
+      scheduler_(channel.directory().topology(), ledger_options, /*concurrency_factor=*/1,
+                 TransferScheduler::kRepairsPerLink),
       slowdowns_(channel.directory().topology()),
       shares_(channel.directory().topology(),
               {.base_share = base_share,

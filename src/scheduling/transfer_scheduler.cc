@@ -12,8 +12,6 @@ namespace {
 
 // journal/scheduler-design.md has the measurements behind these constants.
 
-// At its target speed a transfer takes one in this many parts of its busiest link.
-constexpr double kTransfersPerLink = 3;
 // A plan needs the disks of at least 14 nodes at once, which only small parts allow.
 constexpr double kTransfersPerDisk = 8;
 // A late transfer waits for one of its disks, so it keeps only this part of its rate on each. The
@@ -83,10 +81,11 @@ bool TransferScheduler::Entry::HasUnconfirmedDecrease() const {
 }
 
 TransferScheduler::TransferScheduler(const Topology& topology, const LedgerOptions& options,
-                                     int concurrency_factor)
+                                     int concurrency_factor, double transfers_per_link)
     : topology_(&topology),
       ledger_(topology, options),
       concurrency_factor_(concurrency_factor),
+      transfers_per_link_(transfers_per_link),
       control_latency_s_(ToSeconds(kMinControlLatency)),
       settled_latency_s_(control_latency_s_) {
   RefreshBudgets();
@@ -148,7 +147,7 @@ double TransferScheduler::GetTargetSpeed(const Transfer& transfer) const {
       continue;
     }
     const double charge = std::clamp<double>(entry.allowance_bytes / kMaxAllowanceFraction,
-                                             budget / kTransfersPerLink, budget);
+                                             budget / transfers_per_link_, budget);
     plans_per_s = std::min(plans_per_s, (charge - entry.allowance_bytes) / entry.paced_bytes);
   }
   return std::max(plans_per_s, 0.0) / concurrency_factor_;

@@ -26,9 +26,14 @@ namespace stripeline {
 // Does no I/O and reads no clock. Not thread-safe. Calls for an unknown transfer are ignored.
 class TransferScheduler {
  public:
+  // At its target speed a transfer takes one in this many parts of its busiest link. A decode needs
+  // eight or more uplinks at once, which large parts leave unevenly filled.
+  static constexpr double kStripesPerLink = 3;
+  static constexpr double kRepairsPerLink = 6;
+
   // `topology` must outlive the scheduler. `concurrency_factor` divides every target speed.
   TransferScheduler(const Topology& topology, const LedgerOptions& options,
-                    int concurrency_factor = 1);
+                    int concurrency_factor = 1, double transfers_per_link = kStripesPerLink);
   TransferScheduler(const TransferScheduler&) = delete;
   TransferScheduler& operator=(const TransferScheduler&) = delete;
 
@@ -150,6 +155,7 @@ class TransferScheduler {
   LinkLedger ledger_;
   SpeedSolver solver_;
   int concurrency_factor_;
+  double transfers_per_link_;
   double cluster_slowdown_ = 1;
   absl::btree_map<TransferId, std::unique_ptr<Entry>> entries_;
   TransferId next_id_ = 1;

@@ -34,7 +34,8 @@ class RebuildModel {
       : request_(std::move(request)),
         random_(request_.seed),
         placer_(topology(), request_.placement),
-        scheduler_(topology(), {.share_override = kRebuildShare}) {
+        scheduler_(topology(), {.share_override = kRebuildShare}, /*concurrency_factor=*/1,
+                   TransferScheduler::kRepairsPerLink) {
     prices_.SetTopology(topology());
     for (const LinkId link : topology().links()) {
       if (link < request_.customer_rates.size()) {
