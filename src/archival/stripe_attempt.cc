@@ -80,7 +80,7 @@ proto::StripeCommit StripeAttempt::MakeCommit() const {
   STRIPELINE_CHECK(step_ == Step::kCommit);
   proto::StripeCommit commit;
   commit.set_stripe_id(stripe_id_.ToBytes());
-  commit.set_job_id(job_id_.ToBytes());
+  if (job_id_ != JobId()) commit.set_job_id(job_id_.ToBytes());
   for (size_t index = 0; index < plan_.kept.size(); ++index) {
     AddPiece(plan_.kept[index].node, bindings_.inputs[index].block_id, commit);
   }

@@ -54,7 +54,7 @@ GroupLoader::GroupLoader(GroupMonitor& monitor, GroupId group, const SelectionQu
     : monitor_(monitor), group_(group), query_(query) {
   const int64_t started_ms = query.started_ms;
   request_.set_written_before_unix_ms(GetCutoff(started_ms, selection_.older_than_ms()));
-  if (query.purpose == Purpose::kJob && last_write_sequence == 0 &&
+  if (query.purpose == Purpose::kJob && last_write_sequence == 0 && !query.is_backlog_only &&
       selection_.older_than_ms() == 0) {
     request_.set_written_before_unix_ms(started_ms);
   }
@@ -62,6 +62,7 @@ GroupLoader::GroupLoader(GroupMonitor& monitor, GroupId group, const SelectionQu
   request_.set_bucket(selection_.bucket());
   request_.set_prefix(selection_.prefix());
   request_.set_through_write_sequence(last_write_sequence);
+  request_.set_is_backlog_only(query.is_backlog_only);
   request_.set_limit(kBlocksPerPage);
 }
 

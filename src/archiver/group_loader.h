@@ -24,6 +24,7 @@ struct SelectionQuery {
   int64_t started_ms = 0;  // Ages count back from this.
   Purpose purpose = Purpose::kJob;
   std::stop_token stop_token;
+  bool is_backlog_only = false;  // See BacklogArchiver.
 };
 
 // Lists one metadata group's replicated blocks of a selection, from its write-order index. The

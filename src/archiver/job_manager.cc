@@ -34,8 +34,9 @@ Task<absl::Status> SetLastWriteSequences(GroupMonitor& monitor, proto::JobRecord
 
 }  // namespace
 
-JobManager::JobManager(LeaderServices& services, std::optional<NightlySchedule> nightly)
-    : services_(services), nightly_(std::move(nightly)) {
+JobManager::JobManager(LeaderServices& services, BacklogArchiver& backlog,
+                       std::optional<NightlySchedule> nightly)
+    : services_(services), backlog_(backlog), nightly_(std::move(nightly)) {
   is_idle_.Set();
 }
 
@@ -56,6 +57,7 @@ Task<absl::Status> JobManager::Recover() {
     spdlog::info("Continuing a job: job_id={}", latest_job_->id().ToHex());
     LaunchJob(latest_job_);
   }
+  Spawn(services_.executor, backlog_.RunForever());
   if (nightly_) Spawn(services_.executor, RunNightlyTimer(*nightly_));
   co_return absl::OkStatus();
 }
@@ -83,6 +85,11 @@ Task<absl::StatusOr<proto::JobStatus>> JobManager::ControlJob(proto::ControlJobR
   CO_RETURN_IF_ERROR(co_await job->ApplyAction(request.action()));
   if (job->has_ended()) co_await job->WaitUntilEnded(Clock::now() + kMaxStatusWait);
   co_return job->GetStatus();
+}
+
+const BatchRun* JobManager::GetCurrentRun() const {
+  const BatchRun* run = latest_job_ ? latest_job_->current_run() : nullptr;
+  return run != nullptr ? run : backlog_.current_run();
 }
 
 Task<absl::StatusOr<std::shared_ptr<ArchiveJob>>> JobManager::CreateJob(
@@ -137,7 +144,9 @@ void JobManager::LaunchJob(std::shared_ptr<ArchiveJob> job) {
   latest_job_ = job;
   is_idle_.Reset();
   Spawn(services_.executor, [this, job = std::move(job)]() -> Task<void> {
+    Semaphore::Permit suspension = co_await backlog_.Suspend();
     co_await job->Run();
+    suspension.Release();
     is_idle_.Set();
     co_await DeleteOldJobs();
   });

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "archiver/archive_job.h"
+#include "archiver/backlog_archiver.h"
 #include "archiver/leader_services.h"
 #include "archiver/nightly_window.h"
 #include "proto/archiver.pb.h"
@@ -18,7 +19,8 @@ namespace stripeline {
 // Used from one event loop. It lives as long as the leadership.
 class JobManager {
  public:
-  JobManager(LeaderServices& services, std::optional<NightlySchedule> nightly);
+  JobManager(LeaderServices& services, BacklogArchiver& backlog,
+             std::optional<NightlySchedule> nightly);
 
   // Continues the job that an earlier leader left unfinished, and starts the nightly timer. Call it
   // before any other method.
@@ -31,6 +33,8 @@ class JobManager {
 
   // Null if there has never been a job.
   const ArchiveJob* latest_job() const { return latest_job_.get(); }
+  // That of the latest job or of the backlog. Null unless stripes are being archived.
+  const BatchRun* GetCurrentRun() const;
   const std::optional<NightlySchedule>& nightly() const { return nightly_; }
 
  private:
@@ -46,6 +50,7 @@ class JobManager {
   Task<void> RunNightlyTimer(NightlySchedule schedule);
 
   LeaderServices& services_;
+  BacklogArchiver& backlog_;
   std::optional<NightlySchedule> nightly_;
   std::shared_ptr<ArchiveJob> latest_job_;
   Event is_idle_;  // No job's Run is pending.

@@ -85,7 +85,7 @@ Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& wat
                 .planning_pool = planning_pool_,
                 .forecast_pool = forecast_pool_,
                 .location = location_},
-      jobs_(services_, std::move(nightly)),
+      jobs_(services_, backlog_, std::move(nightly)),
       read_latency_(context.config) {
   leadership.node_leases->SetDiskShare(shares_.disk_share);
   directory_.Subscribe(
@@ -114,7 +114,8 @@ Task<absl::Status> Leader::Start() {
   redundancy_.emplace(*damage_, rebalancing_, watcher_, maintenance.placement);
   Spawn(context_.executor, redundancy_->RunForever());
   const auto is_job_running = [this] {
-    return jobs_.latest_job() != nullptr && !jobs_.latest_job()->has_ended();
+    return (jobs_.latest_job() != nullptr && !jobs_.latest_job()->has_ended()) ||
+           backlog_.current_run() != nullptr;
   };
   const auto add_tombstones = std::bind_front(&Reclaimer::AddTombstones, &reclaimer_);
   Spawn(context_.executor, RunMaintenance({.options = maintenance,
@@ -218,7 +219,7 @@ Task<absl::StatusOr<proto::RedundancyReport>> Leader::GetRedundancy(
 StatusSnapshot Leader::GetSnapshot() const {
   const Topology& topology = directory_.topology();
   const ArchiveJob* job = jobs_.latest_job();
-  const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
+  const BatchRun* run = jobs_.GetCurrentRun();
   StatusSnapshot snapshot{
       .redundancy = redundancy_->GetReport(),
       .now_unix_ms = GetUnixMilliseconds(),
@@ -245,8 +246,7 @@ StatusSnapshot Leader::GetSnapshot() const {
 }
 
 double Leader::GetArchivalRate(LinkId link) const {
-  const ArchiveJob* job = jobs_.latest_job();
-  const BatchRun* run = job != nullptr ? job->current_run() : nullptr;
+  const BatchRun* run = jobs_.GetCurrentRun();
   if (run == nullptr || link >= run->engine().ledger().link_id_limit()) return 0;
   return run->engine().GetLinkUsage(link).granted_rate;
 }

@@ -77,6 +77,7 @@ class Leader {
   BlockingPool planning_pool_;
   BlockingPool forecast_pool_;
   LeaderServices services_;
+  BacklogArchiver backlog_{services_, watcher_};
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
   RebalanceProgress rebalancing_;

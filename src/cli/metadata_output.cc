@@ -116,6 +116,7 @@ json DescribeBlock(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
           {"trailer_length", block.trailer_length()},
           {"packed", block.is_packed()},
           {"open", block.is_open()},
+          {"infrequent_access", block.is_infrequent_access()},
           {"bucket", block.bucket()},
           {"key", block.key()},
           {"copies", std::move(copies)}};

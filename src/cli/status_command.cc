@@ -157,6 +157,10 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
   absl::PrintF("Replicated %d blocks, %s\n", count("replicated_block_count"),
                size("replicated_bytes"));
+  if (count("backlog_block_count") > 0) {
+    absl::PrintF("Backlog    %d of these blocks, %s, are STANDARD_IA and await archival\n",
+                 count("backlog_block_count"), size("backlog_bytes"));
+  }
   absl::PrintF("Archived   %d stripes, %s of data (%s deleted), %s of parity\n",
                count("stripe_count"), size("archived_bytes"), size("deleted_archived_bytes"),
                size("parity_bytes"));

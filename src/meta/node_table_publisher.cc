@@ -58,7 +58,9 @@ proto::NodeLoad SummarizeLoad(const proto::NodeLoad& load) {
 
 bool HasStoredSizeChanged(const proto::SpaceCounters& left, const proto::SpaceCounters& right) {
   return DiffersByRatio(left.replicated_bytes() + left.archived_bytes(),
-                        right.replicated_bytes() + right.archived_bytes(), kStoredBytesRatio);
+                        right.replicated_bytes() + right.archived_bytes(), kStoredBytesRatio) ||
+         DiffersByRatio(left.backlog_block_count(), right.backlog_block_count(), kSpaceRatio) ||
+         DiffersByRatio(left.backlog_bytes(), right.backlog_bytes(), kSpaceRatio);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "base/version.h"
 #include "metadata/block_copies.h"
 #include "metadata/blocks.h"
+#include "metadata/bucket_summary.h"
 #include "metadata/copy_holder.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/handlers.h"
@@ -29,7 +30,7 @@ struct AppendedRange {
   const proto::BlockAppend* append = nullptr;
   uint64_t write_sequence = 0;                             // Of the block.
   std::vector<std::pair<uint64_t, uint64_t>> used_ranges;  // Begin and end offsets.
-  std::vector<std::string_view> keys;
+  std::vector<const proto::CommitWriteRequest*> writes;
 };
 using AppendedRanges = std::map<std::string_view, AppendedRange>;  // By block ID.
 
@@ -47,7 +48,8 @@ bool CreateBlock(Transaction& state, AppendedRange& range) {
   const proto::BlockAppend& append = *range.append;
   const proto::WrittenBlock& written = append.block();
   if (!CheckWrittenBlock(state, written.block_id(), written).ok()) return false;
-  proto::BlockRecord block = MakeDataBlock(state, written, append.bucket());
+  proto::BlockRecord block =
+      MakeDataBlock(state, written, append.bucket(), append.is_infrequent_access());
   block.set_is_packed(true);
   block.set_is_open(true);
   InsertBlock(state, block);
@@ -108,7 +110,7 @@ bool IsAppended(const AppendedRanges& ranges, const std::string& bucket,
   const auto range = ranges.find(frame.block_id());
   if (range == ranges.end()) return false;
   const proto::BlockAppend& append = *range->second.append;
-  return append.bucket() == bucket && frame.header_length() > 0 &&
+  return (append.bucket().empty() || append.bucket() == bucket) && frame.header_length() > 0 &&
          frame.offset() >= append.previous_length() + frame.header_length() &&
          frame.offset() < append.block().length() &&
          frame.length() <= append.block().length() - frame.offset();
@@ -132,7 +134,7 @@ proto::CommitAppendsResponse::WriteResult RunWrite(Transaction& state,
   if (result.change().outcome() != proto::OBJECT_OK) return result;
   for (const proto::Extent& frame : write.frames()) {
     AppendedRange& range = ranges.at(frame.block_id());
-    range.keys.push_back(write.key());
+    range.writes.push_back(&write);
     range.used_ranges.emplace_back(frame.offset() - frame.header_length(),
                                    frame.offset() + frame.length());
   }
@@ -150,7 +152,11 @@ void SummarizeKeys(Transaction& state, const AppendedRange& range) {
     return;
   }
   proto::KeySummary& summary = *entry.mutable_keys();
-  for (const std::string_view object_key : range.keys) is_changed |= AddKey(object_key, summary);
+  for (const proto::CommitWriteRequest* write : range.writes) {
+    is_changed |= range.append->bucket().empty()
+                      ? AddBucketKey(write->bucket(), write->key(), summary)
+                      : AddKey(write->key(), summary);
+  }
   if (is_changed) state.Put(key, entry);
 }
 

@@ -17,6 +17,11 @@ namespace {
 
 using Space = proto::SpaceCounters;
 
+// Returns whether `block` is due for archival without a job. See archiver/backlog_archiver.h.
+bool IsInBacklog(const proto::BlockRecord& block) {
+  return block.is_infrequent_access() && !block.is_open() && IsArchivable(block);
+}
+
 // Adds the block to the space counters (sign = 1) or removes it from them (sign = -1).
 void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sign) {
   const int64_t bytes = sign * static_cast<int64_t>(block.length());
@@ -29,6 +34,10 @@ void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sig
                    sign * static_cast<int64_t>(GetDeletedBytes(block)));
   } else {
     state.AddSpace(Space::kParityBytesFieldNumber, bytes);
+  }
+  if (IsInBacklog(block)) {
+    state.AddSpace(Space::kBacklogBlockCountFieldNumber, sign);
+    state.AddSpace(Space::kBacklogBytesFieldNumber, bytes);
   }
   const int spare_count = CountBlockCopies(block, proto::COPY_SPARE);
   state.AddSpace(Space::kLiveCopyBytesFieldNumber,
@@ -81,11 +90,19 @@ void UpdateUnarchivedIndex(Transaction& state, const proto::BlockRecord& before,
                            const proto::BlockRecord& after) {
   const bool was_listed = !before.block_id().empty() && IsArchivable(before);
   const bool is_listed = !after.block_id().empty() && IsArchivable(after);
-  if (is_listed && !was_listed) {
+  const auto add_entry = [&](Table table) {
     proto::UnarchivedRecord entry;
     entry.set_block_id(after.block_id());
     entry.set_written_at_unix_ms(after.written_at_unix_ms());
-    state.Put(MakeKey(Table::kUnarchived, after.write_sequence()), entry);
+    state.Put(MakeKey(table, after.write_sequence()), entry);
+  };
+  if (IsInBacklog(after) && !IsInBacklog(before)) {
+    add_entry(Table::kBacklog);
+  } else if (IsInBacklog(before) && !IsInBacklog(after)) {
+    state.Delete(MakeKey(Table::kBacklog, before.write_sequence()));
+  }
+  if (is_listed && !was_listed) {
+    add_entry(Table::kUnarchived);
   } else if (was_listed && !is_listed) {
     state.Delete(MakeKey(Table::kUnarchived, before.write_sequence()));
     // Most cold blocks have no such record, and a deletion costs every replica more than this read.

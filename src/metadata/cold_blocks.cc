@@ -5,8 +5,8 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/block_sample.h"
+#include "metadata/bucket_summary.h"
 #include "metadata/handlers.h"
-#include "metadata/key_summary.h"
 #include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 
@@ -56,13 +56,9 @@ void StoreRead(Transaction& state, const std::string& block_id) {
 void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& request,
                int64_t reads_lost_at_unix_ms, const proto::UnarchivedRecord& entry,
                proto::SelectColdBlocksResponse& response) {
-  const PrefixMatch match = request.prefix().empty() || !entry.has_keys()
-                                ? PrefixMatch::kUnknown
-                                : MatchPrefix(entry.keys(), request.prefix());
-  if (match == PrefixMatch::kNoKey) return;
   proto::BlockRecord block = state.GetBlock(entry.block_id());
-  if (!request.bucket().empty() && block.bucket() != request.bucket()) return;
-  if (!block.is_packed() && !block.key().starts_with(request.prefix())) return;
+  const PrefixMatch match = MatchBlock(block, entry, request.bucket(), request.prefix());
+  if (match == PrefixMatch::kNoKey) return;
   // The index has the time of a packed block's first append, and the block that of its last.
   if (IsTooRecent(request, block.written_at_unix_ms())) return;
   if (request.last_read_before_unix_ms() != 0 &&
@@ -74,7 +70,8 @@ void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& reques
   }
   proto::ColdBlock& cold = *response.add_blocks();
   *cold.mutable_block() = std::move(block);
-  cold.set_has_prefix(match == PrefixMatch::kSomeKey);
+  cold.set_has_prefix(!request.prefix().empty() && cold.block().is_packed() &&
+                      match == PrefixMatch::kSomeKey);
 }
 
 }  // namespace
@@ -123,9 +120,9 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
 
   uint32_t remaining_count = ClampPageLimit(request.limit());
   int recent_run_length = 0;
+  const Table table = request.is_backlog_only() ? Table::kBacklog : Table::kUnarchived;
   state.store().Scan(
-      MakeKey(Table::kUnarchived, request.after_write_sequence() + 1),
-      MakeKey(Table::kUnarchived, last_sequence) + '\0',
+      MakeKey(table, request.after_write_sequence() + 1), MakeKey(table, last_sequence) + '\0',
       [&](std::string_view key, std::string_view value) {
         if (remaining_count-- == 0) {
           response.set_finished(false);

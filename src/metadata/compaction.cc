@@ -235,6 +235,7 @@ absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
   block.set_bucket(source.bucket());
   block.set_key(source.key());
   block.set_is_packed(source.is_packed());
+  block.set_is_infrequent_access(source.is_infrequent_access());
   return block;
 }
 

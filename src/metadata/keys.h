@@ -31,6 +31,7 @@ enum class Table : char {
   kBlock = 'b',            // block ID -> BlockRecord
   kBlockReads = 'r',       // block ID -> BlockReadRecord
   kUnarchived = 'u',       // write sequence -> UnarchivedRecord
+  kBacklog = 'm',          // write sequence -> UnarchivedRecord, without keys
   kDamaged = 'd',          // block ID -> nothing
   kHoles = 'h',            // block ID, segment offset -> HoleRecord
   kForward = 'f',          // original block ID -> ForwardRecord

@@ -82,7 +82,8 @@ template <typename Request>
 Extents StoreBlocks(Transaction& state, const Request& request) {
   Extents extents;
   for (const proto::WrittenBlock& written : request.blocks()) {
-    proto::BlockRecord block = MakeDataBlock(state, written, request.bucket());
+    proto::BlockRecord block =
+        MakeDataBlock(state, written, request.bucket(), request.is_infrequent_access());
     block.set_key(request.key());
     InsertBlock(state, block);
     proto::Extent& extent = *extents.Add();
@@ -187,7 +188,7 @@ void SetBlockContents(const Transaction& state, const proto::WrittenBlock& writt
 }
 
 proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& written,
-                                 const std::string& bucket) {
+                                 const std::string& bucket, bool is_infrequent_access) {
   proto::CursorRecord& cursors = state.GetCursors();
   cursors.set_last_write_sequence(cursors.last_write_sequence() + 1);
   proto::BlockRecord block;
@@ -195,6 +196,7 @@ proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& 
   SetBlockContents(state, written, block);
   block.set_write_sequence(cursors.last_write_sequence());
   block.set_bucket(bucket);
+  block.set_is_infrequent_access(is_infrequent_access);
   for (const proto::SyncedCopy& copy : written.copies())
     SetBlockCopy(block, copy, proto::COPY_LIVE);
   return block;

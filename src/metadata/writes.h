@@ -19,7 +19,7 @@ void SetBlockContents(const Transaction& state, const proto::WrittenBlock& writt
 
 // Returns the record of a new data block, with the next write sequence.
 proto::BlockRecord MakeDataBlock(Transaction& state, const proto::WrittenBlock& written,
-                                 const std::string& bucket);
+                                 const std::string& bucket, bool is_infrequent_access);
 
 // Publishes an object or part, whose frames the caller has checked, and appends the extents that it
 // replaces to `released`. Writes nothing if it returns an error.

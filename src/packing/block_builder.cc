@@ -30,7 +30,9 @@ std::optional<proto::Extent> PackedBlockBuilder::AddFrame(FrameHeader& header,
   AddBytes(payload.Slice(0, header.payload_length));
   payload = payload.Slice(header.payload_length);
   header.object_offset += header.payload_length;
-  is_full_ = ++frame_count_ == kMaxFramesPerBlock || length_ == capacity_;
+  buckets_.insert(header.bucket);
+  is_full_ = ++frame_count_ == kMaxFramesPerBlock || buckets_.size() == kMaxBucketsPerBlock ||
+             length_ == capacity_;
   return extent;
 }
 

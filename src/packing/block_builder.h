@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/byte_buffer.h"
@@ -13,6 +16,8 @@
 namespace stripeline {
 
 inline constexpr uint32_t kMaxFramesPerBlock = 16'384;
+// The metadata lists them in one record.
+inline constexpr size_t kMaxBucketsPerBlock = 1024;
 // The limit of an AppendPieceRequest.
 inline constexpr uint64_t kMaxAppendBufferBytes = 4 * kMiB;
 
@@ -41,6 +46,7 @@ class PackedBlockBuilder {
   uint64_t capacity_;
   uint64_t length_ = 0;
   uint32_t frame_count_ = 0;
+  absl::flat_hash_set<std::string> buckets_;
   bool is_full_ = false;
   std::vector<ByteBuffer> parts_;  // Added since TakeBuffers.
   uint64_t taken_length_ = 0;

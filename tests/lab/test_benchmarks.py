@@ -22,6 +22,7 @@ RUNS = {
     f"archiver_scale.sh c 160 1000 fsck changes --orphan-fraction 0.1 {STUB_OPTIONS}": (
         r'"problem_counts":\{"orphan_file":\d+\}'
     ),
+    "block_fill.py --buckets 40 --gateways 2 --objects 500 --preload 0.02": '"stripe_count": [1-9]',
     "compaction.py --mix small --size-mib 8 --racks 5 --nodes-per-rack 4 --rounds 2 "
     "--max-block-size 64KiB --setting 'compaction_threshold = 0.05'": "every byte is exact",
     "compare_s3.py --systems stripeline-https --runs 1 --scale 0.002 --rows 4k$": (
@@ -46,6 +47,7 @@ RUNS = {
         "writer_failover_s"
     ),
     "metadata_traffic.sh c 5000 '--get-clients 8 --gateways 2 --seconds 1'": r'"per_s":[1-9]',
+    "migration.py --size-mib 60 --capacity-factor 2.5": r'"footprint": 1\.',
     "overload.py --clients 12 --rate 60 --object-size 999 --cold-mib 10 --seconds 3 1 1": (
         "recovery_s"
     ),

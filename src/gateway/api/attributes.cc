@@ -48,6 +48,9 @@ absl::StatusOr<proto::ObjectAttributes> ParseAttributes(const FieldMap& headers)
   RETURN_IF_ERROR(ValidateStorageClass(headers));
   proto::ObjectAttributes attributes;
   attributes.set_is_public(headers.Get(kAclHeader) == kPublicReadAcl);
+  if (const std::string name = headers.Get("x-amz-storage-class"); name == GetStorageClass(true)) {
+    attributes.set_storage_class(name);
+  }
   for (const absl::string_view name : kStoredHeaders) {
     std::string value = headers.Get(absl::AsciiStrToLower(name));
     if (name == "Content-Encoding") value = RemoveAwsChunked(value);
@@ -127,8 +130,8 @@ Validators GetValidators(const proto::ObjectRecord& object) {
 }
 
 // Not GLACIER: clients refuse to read that class without a restore.
-absl::string_view GetStorageClass(bool is_archived) {
-  return is_archived ? "STANDARD_IA" : "STANDARD";
+absl::string_view GetStorageClass(bool is_archived, absl::string_view requested_class) {
+  return is_archived || !requested_class.empty() ? "STANDARD_IA" : "STANDARD";
 }
 
 std::string FormatTimestamp(int64_t unix_ms) {

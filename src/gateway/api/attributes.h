@@ -45,7 +45,8 @@ void AddChecksumElements(const NamedValues& checksums, XmlWriter& xml);
 void AddChecksumSettings(const proto::UploadRecord& upload, XmlWriter& xml);
 
 Validators GetValidators(const proto::ObjectRecord& object);
-absl::string_view GetStorageClass(bool is_archived);
+// `requested_class` is ObjectAttributes.storage_class, which is empty for STANDARD.
+absl::string_view GetStorageClass(bool is_archived, absl::string_view requested_class = "");
 std::string FormatTimestamp(int64_t unix_ms);
 
 // Lets the response omit the extents that are outside `range` or far from its start. ObjectReader

@@ -30,6 +30,7 @@ Task<absl::StatusOr<UploadResult>> ReplaceAttributes(Call& call, const CopySourc
   const proto::ObjectRecord& object = source.object();
   auto request = call.MakeRequest<proto::UpdateObjectRequest>();
   *attributes.mutable_checksums() = object.attributes().checksums();
+  attributes.set_storage_class(object.attributes().storage_class());
   *request.mutable_attributes() = std::move(attributes);
   *request.mutable_source() = source.GetVersion();
   CO_ASSIGN_OR_RETURN(const auto updated, co_await call.CallMeta(std::move(request)));
@@ -46,8 +47,14 @@ Task<absl::StatusOr<UploadResult>> StoreCopy(Call& call, Upload upload, CopySour
   }
   const proto::ObjectRecord& object = source.object();
   const bool is_onto_itself = source.target().path == call.target.path;
-  const bool needs_rewrite =
-      upload.checksum_algorithm != nullptr || upload.destination.precondition().ByteSizeLong() > 0;
+  // Unlike the other attributes, the class is that of the request.
+  const std::string storage_class = upload.attributes.storage_class();
+  const std::string& previous_class = object.attributes().storage_class();
+  const bool changes_class = call.headers.Contains("x-amz-storage-class") &&
+                             storage_class != previous_class &&
+                             !(previous_class.empty() && source.is_archived());
+  const bool needs_rewrite = changes_class || upload.checksum_algorithm != nullptr ||
+                             upload.destination.precondition().ByteSizeLong() > 0;
   if (is_onto_itself && !needs_rewrite && !keeps_attributes) {
     co_return co_await ReplaceAttributes(call, source, std::move(upload.attributes));
   }
@@ -58,6 +65,7 @@ Task<absl::StatusOr<UploadResult>> StoreCopy(Call& call, Upload upload, CopySour
     const bool is_public = upload.attributes.is_public();  // An ACL is never copied.
     upload.attributes = object.attributes();
     upload.attributes.set_is_public(is_public);
+    upload.attributes.set_storage_class(storage_class);
   }
   if (upload.checksum_algorithm == nullptr) {
     upload.checksum_algorithm = GetChecksumAlgorithm(object.attributes().checksums());

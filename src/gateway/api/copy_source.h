@@ -21,6 +21,7 @@ class CopySource final : public ByteSource {
   const Target& target() const { return target_; }
   // Its extents and parts may be incomplete.
   const proto::ObjectRecord& object() const { return lookup_.object(); }
+  bool is_archived() const { return lookup_.archived(); }
   uint64_t size() const { return size_; }
   // Returns the condition with which the copy must commit.
   proto::SourceVersion GetVersion() const;

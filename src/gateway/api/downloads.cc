@@ -105,7 +105,9 @@ HttpResponse MakeResponse(const Call& call, const proto::LookupObjectResponse& l
   if (call.target.query.Contains("partNumber") && GetPartCount(lookup) != 0) {
     headers.Set("x-amz-mp-parts-count", std::to_string(GetPartCount(lookup)));
   }
-  if (lookup.archived()) headers.Set("x-amz-storage-class", std::string(GetStorageClass(true)));
+  if (lookup.archived() || !lookup.object().attributes().storage_class().empty()) {
+    headers.Set("x-amz-storage-class", std::string(GetStorageClass(true)));
+  }
   return response;
 }
 

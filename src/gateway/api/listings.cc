@@ -77,7 +77,7 @@ void AddObject(const proto::ListedObject& object, ObjectListFormat format, Listi
   xml.Add("ETag", QuoteEtag(object.etag()));
   xml.Add("Size", object.size());
   if (format.with_owner) AddAccountElement("Owner", xml);
-  xml.Add("StorageClass", GetStorageClass(object.archived()));
+  xml.Add("StorageClass", GetStorageClass(object.archived(), object.storage_class()));
   xml.Close();
 }
 
@@ -110,7 +110,7 @@ void AddUpload(const proto::UploadRecord& upload, ListingWriter& xml) {
   xml.Add("UploadId", EncodeHex(upload.upload_id()));
   AddAccountElement("Initiator", xml);
   AddAccountElement("Owner", xml);
-  xml.Add("StorageClass", GetStorageClass(false));
+  xml.Add("StorageClass", GetStorageClass(false, upload.attributes().storage_class()));
   xml.Add("Initiated", FormatTimestamp(upload.created_at_unix_ms()));
   AddChecksumSettings(upload, xml);
   xml.Close();

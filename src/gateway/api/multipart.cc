@@ -280,7 +280,7 @@ Task<absl::Status> ListParts(Call& call) {
   XmlWriter xml = StartUploadDocument("ListPartsResult", call, request.upload_id());
   AddAccountElement("Initiator", xml);
   AddAccountElement("Owner", xml);
-  xml.Add("StorageClass", GetStorageClass(false));
+  xml.Add("StorageClass", GetStorageClass(false, page.upload().attributes().storage_class()));
   AddChecksumSettings(page.upload(), xml);
   xml.Add("PartNumberMarker", request.after_part_number());
   xml.Add("MaxParts", max_parts);

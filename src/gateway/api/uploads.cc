@@ -8,6 +8,7 @@
 #include "gateway/api/attributes.h"
 #include "gateway/api/digest_pipeline.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/packing_class.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
 #include "gateway/storage/object_writer.h"
@@ -71,10 +72,16 @@ Task<absl::Status> StoreRequestBody(Call& call, Upload upload) {
 Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& source,
                                          PayloadSpec spec) {
   const bool is_part = upload.destination.part_number() != 0;
-  ObjectWriter writer(call.backend, std::move(upload.destination), spec.size);
+  const PackingClass packing_class = co_await ChoosePackingClass(call, upload.attributes);
+  ObjectWriter writer(call.backend, std::move(upload.destination), spec.size, packing_class);
   CO_RETURN_IF_ERROR(ValidateSize(writer, spec.size.value_or(0)));
   // The commit checks this too, but a large body should be refused before it is sent.
   if (!is_part && spec.size > kSliceBytes) CO_RETURN_IF_ERROR(co_await CheckBucketOfKey(call));
+  BacklogThrottle::Ticket ticket;
+  if (packing_class.is_infrequent_access) {
+    CO_ASSIGN_OR_RETURN(ticket, co_await call.backend.backlog_throttle().AdmitUpload(
+                                    spec.size.value_or(kSliceBytes)));
+  }
   if (spec.checksum_algorithm == nullptr) spec.checksum_algorithm = upload.checksum_algorithm;
 
   DigestPipeline pipeline(call.backend.executor(), call.backend.compute_pool(),
@@ -123,6 +130,7 @@ Task<absl::StatusOr<Upload>> DescribePartUpload(Call& call) {
                     found.upload().attributes().checksums(), kChecksumAlgorithmHeader))};
   upload.destination.set_upload_id(request.upload_id());
   upload.destination.set_part_number(part_number);
+  upload.attributes.set_storage_class(found.upload().attributes().storage_class());
   co_return upload;
 }
 

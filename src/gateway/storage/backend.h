@@ -32,6 +32,8 @@ class Backend {
   ClusterMonitor& cluster_monitor() { return shared_.cluster; }
   GroupMonitor& group_monitor() { return shared_.group_monitor; }
   WritePool& write_pool() { return shared_.write_pool; }
+  BacklogThrottle& backlog_throttle() { return shared_.backlog_throttle; }
+  BucketCounter& bucket_counter() { return shared_.bucket_counter; }
   ReadReporter& reporter() { return shared_.reporter; }
   Packer& packer() { return *shared_.packer; }
   std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }

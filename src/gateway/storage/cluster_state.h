@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/version.h"
 #include "client/cluster_snapshot.h"
 #include "gateway/storage/read_cost_model.h"
 
@@ -17,6 +18,8 @@ class ClusterState {
 
   const Topology& topology() const { return topology_; }
   uint32_t GetClusterVersion() const { return snapshot_->cluster().format_version(); }
+  // Whether no process of the previous version runs.
+  bool IsUpgraded() const { return GetClusterVersion() >= kProtocolVersion; }
   uint64_t GetStoredBytes() const;
 
   // False for a node that registered after this version.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/this_coro.hpp>
+#include <cmath>
 #include <optional>
 #include <utility>
 
@@ -56,7 +57,9 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
 }
 
 bool LookupBatcher::IsBatchDue() const {
-  const auto spacing = latency_ * (ToSeconds(latency_) / ToSeconds(kBusyLatency));
+  const double load = ToSeconds(latency_) / ToSeconds(kBusyLatency);
+  const Duration spacing =
+      std::max(kMinSpacing, FromSeconds(ToSeconds(latency_) * std::pow(load, 3)));
   return in_flight_count_ == 0 || Clock::now() - send_time_ >= spacing;
 }
 

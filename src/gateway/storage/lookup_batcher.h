@@ -18,8 +18,9 @@ class LookupBatcher {
  public:
   // A lookup waits no longer for the next batch, whatever the round trip.
   static constexpr Duration kMaxQueueTime = 1ms;
-  // Batches start kBusyLatency / latency times per round trip: five times at 1 ms, and once at this
-  // latency. Further batches shorten the wait, but add to the load that makes a round trip long.
+  // Further batches shorten the wait, but add to the load that makes a round trip long. So their
+  // spacing is kMinSpacing up to a round trip of 1.9 ms, and a whole round trip at kBusyLatency.
+  static constexpr Duration kMinSpacing = 100us;
   static constexpr Duration kBusyLatency = 5ms;
 
   // As meta.Call(request). `meta` belongs to the caller's loop, and may carry other loops' lookups.

@@ -32,13 +32,17 @@ uint64_t ComputeMaxWriteSize(uint64_t max_block_size, bool is_size_known) {
 }
 
 ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
-                           std::optional<uint64_t> size)
+                           std::optional<uint64_t> size, PackingClass packing_class)
     : backend_(backend),
       commit_(std::move(destination)),
       group_(backend.meta().GetKeyGroup(commit_.bucket(), commit_.key())),
+      packing_class_(packing_class),
       size_(size),
       counted_bytes_(size > kSliceBytes ? std::min(*size, kMaxCountedBytes) : 0),
       window_(backend.transfer_budget()) {
+  // The previous version would not maintain the index of the backlog.
+  packing_class_.is_infrequent_access &= backend.cluster().IsUpgraded();
+  commit_.set_is_infrequent_access(packing_class_.is_infrequent_access);
   // The stored bytes lack the uploads in progress, which at a cluster's first load are all there
   // is. A load balancer gives each gateway about as many.
   const uint64_t uploading_bytes = backend.uploading_bytes() += counted_bytes_;
@@ -154,7 +158,8 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.packer().Write(group, commit_, std::move(header), remainder_.bytes);
+  return backend_.packer().Write(group, packing_class_, commit_, std::move(header),
+                                 remainder_.bytes);
 }
 
 }  // namespace stripeline::gateway

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "gateway/storage/backend.h"
 #include "gateway/storage/open_write.h"
+#include "gateway/storage/sharing_policy.h"
 #include "gateway/storage/transfer_window.h"
 
 namespace stripeline::gateway {
@@ -27,7 +28,7 @@ class ObjectWriter {
  public:
   // `destination` names the bucket, key, upload and part, and holds the precondition.
   ObjectWriter(Backend& backend, proto::CommitWriteRequest destination,
-               std::optional<uint64_t> size);
+               std::optional<uint64_t> size, PackingClass packing_class = {});
   ObjectWriter(const ObjectWriter&) = delete;
   ObjectWriter& operator=(const ObjectWriter&) = delete;
   ~ObjectWriter();
@@ -60,6 +61,7 @@ class ObjectWriter {
   Backend& backend_;
   proto::CommitWriteRequest commit_;
   const GroupId group_;  // The key's at the start, which owns the dedicated blocks.
+  PackingClass packing_class_;
   std::optional<uint64_t> size_;
   const uint64_t counted_bytes_;  // In SharedResources::uploading_bytes.
   BlockSizes sizes_;

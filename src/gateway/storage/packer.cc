@@ -28,6 +28,11 @@ constexpr Duration kSealRetryTimeout = 30s;
 // appended again. At most this many are repeated at a time, and one if it was deferred before.
 constexpr uint64_t kMaxDeferredWriteCount = 16;
 
+std::string GetNightlyBucket(const ClusterConfig& config) {
+  const auto value = config.GetSection("nightly").Find("bucket");
+  return value ? value->AsString() : "";
+}
+
 }  // namespace
 
 struct Packer::PendingWrite {
@@ -85,7 +90,8 @@ struct Packer::Batch {
 
 Packer::Packer(SharedResources& shared)
     : backend_(shared, shared.worker_executors.size()),
-      max_batch_count_(shared.worker_executors.size()) {
+      max_batch_count_(shared.worker_executors.size()),
+      nightly_bucket_(GetNightlyBucket(shared.config)) {
   shared.meta.ForEachGroup([this](GroupId group) {
     groups_.push_back({.committer = {backend_.executor(), backend_.meta().group(group)},
                        .deferred_write_limit = Semaphore(kMaxDeferredWriteCount)});
@@ -95,18 +101,20 @@ Packer::Packer(SharedResources& shared)
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::Write(GroupId group,
+                                                                PackingClass packing_class,
                                                                 proto::CommitWriteRequest commit,
                                                                 FrameHeader header,
                                                                 ByteBuffer payload) {
-  return RunOnExecutor(backend_.executor(),
-                       RunWrite(group, std::move(commit), std::move(header), std::move(payload)));
+  return RunOnExecutor(backend_.executor(), RunWrite(group, packing_class, std::move(commit),
+                                                     std::move(header), std::move(payload)));
 }
 
 Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(GroupId group,
+                                                                   PackingClass packing_class,
                                                                    proto::CommitWriteRequest commit,
                                                                    FrameHeader header,
                                                                    ByteBuffer payload) {
-  PendingWrite write{.queue_key = {group, commit.bucket(), commit.upload_id()},
+  PendingWrite write{.queue_key = ChooseQueue(group, packing_class, commit, payload.size()),
                      .commit = std::move(commit),
                      .header = std::move(header),
                      .payload = std::move(payload)};
@@ -119,6 +127,18 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(GroupId group
     co_await EnqueueAndWait(write);
   }
   co_return *std::move(write.result);
+}
+
+Packer::QueueKey Packer::ChooseQueue(GroupId group, PackingClass packing_class,
+                                     const proto::CommitWriteRequest& commit, uint64_t byte_count) {
+  const bool may_share = packing_class.transition_id &&
+                         (packing_class.is_infrequent_access || commit.bucket() != nightly_bucket_);
+  if (may_share &&
+      sharing_policy_.RecordWrite(group, commit.bucket(), packing_class, byte_count,
+                                  backend_.ChooseBlockSizes(0).packed_bytes, Clock::now())) {
+    return {.group = group, .packing_class = packing_class};
+  }
+  return {group, packing_class, commit.bucket(), commit.upload_id()};
 }
 
 Task<void> Packer::EnqueueAndWait(PendingWrite& write) {
@@ -244,9 +264,9 @@ Task<absl::Status> Packer::ProvideBlock(Queue& queue, Batch& batch) {
 
 void Packer::AdoptBlocksOfIdleUpload(Queue& queue) {
   const QueueKey& key = queue.key;
-  for (auto other = queues_.upper_bound({key.group, key.bucket, ""});
+  for (auto other = queues_.upper_bound({key.group, key.packing_class, key.bucket, ""});
        queue.idle_blocks.empty() && other != queues_.end() && other->first.group == key.group &&
-       other->first.bucket == key.bucket;
+       other->first.packing_class == key.packing_class && other->first.bucket == key.bucket;
        ++other) {
     Queue& idle = other->second;
     if (idle.IsIdle() && Clock::now() - idle.last_use_time > kUploadIdleTime) {
@@ -322,6 +342,7 @@ void Packer::CommitBatch(const QueueKey& key, const std::shared_ptr<Batch>& batc
     *entry.mutable_block() = append.block->appender.synced();
     entry.set_previous_length(append.previous_length);
     entry.set_bucket(key.bucket);
+    entry.set_is_infrequent_access(key.packing_class.is_infrequent_access);
   }
   for (PendingWrite* write : std::exchange(batch->writes, {})) {
     if (const absl::Status status = batch->GetAppendStatus(*write); status.ok()) {

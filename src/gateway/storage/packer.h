@@ -13,6 +13,7 @@
 #include "gateway/storage/backend.h"
 #include "gateway/storage/group_committer.h"
 #include "gateway/storage/open_block_set.h"
+#include "gateway/storage/sharing_policy.h"
 #include "net/async.h"
 #include "packing/frame.h"
 
@@ -30,7 +31,7 @@ class Packer {
 
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
   // or part as CommitWrite would in `group`. For any event loop.
-  Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(GroupId group,
+  Task<absl::StatusOr<proto::ObjectChangeResponse>> Write(GroupId group, PackingClass packing_class,
                                                           proto::CommitWriteRequest commit,
                                                           FrameHeader header, ByteBuffer payload);
 
@@ -38,10 +39,11 @@ class Packer {
   struct PendingWrite;
   struct Batch;
 
-  // The writes that fill the same blocks: a metadata group's objects of a bucket, or the parts of
-  // one upload.
+  // The writes that fill the same blocks: a metadata group's objects of a bucket, the parts of
+  // one upload or, with an empty `bucket`, the writes to all quiet buckets.
   struct QueueKey {
     GroupId group = kRootGroup;
+    PackingClass packing_class;
     std::string bucket;
     std::string upload_id;
 
@@ -67,9 +69,12 @@ class Packer {
   };
 
   Task<absl::StatusOr<proto::ObjectChangeResponse>> RunWrite(GroupId group,
+                                                             PackingClass packing_class,
                                                              proto::CommitWriteRequest commit,
                                                              FrameHeader header,
                                                              ByteBuffer payload);
+  QueueKey ChooseQueue(GroupId group, PackingClass packing_class,
+                       const proto::CommitWriteRequest& commit, uint64_t byte_count);
   Task<void> EnqueueAndWait(PendingWrite& write);
   Queue& GetQueue(const QueueKey& key);
   void Enqueue(PendingWrite& write);
@@ -90,7 +95,9 @@ class Packer {
   Task<void> RemoveIdleQueues();
 
   Backend backend_;
-  const size_t max_batch_count_;  // That one queue appends at a time.
+  const size_t max_batch_count_;      // That one queue appends at a time.
+  const std::string nightly_bucket_;  // It shares no block, since only it is archived.
+  SharingPolicy sharing_policy_;
   std::deque<Group> groups_;
   std::map<QueueKey, Queue> queues_;
 };

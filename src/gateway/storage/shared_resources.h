@@ -7,6 +7,8 @@
 #include "client/meta_groups.h"
 #include "gateway/metrics.h"
 #include "gateway/options.h"
+#include "gateway/storage/backlog_throttle.h"
+#include "gateway/storage/bucket_counter.h"
 #include "gateway/storage/cluster_monitor.h"
 #include "gateway/storage/decode_limiter.h"
 #include "gateway/storage/foreign_blocks.h"
@@ -47,6 +49,8 @@ struct SharedResources {
   ReadReporter reporter{main_executor, meta};
   std::vector<LookupBatcher> lookup_batchers = std::vector<LookupBatcher>(kMaxGroupCount);
   WritePool write_pool{main_executor, meta};
+  BacklogThrottle backlog_throttle{cluster, meta, config.gateways.size()};
+  BucketCounter bucket_counter;
   LocationCache location_cache;
   ForeignBlockCache foreign_block_cache;
   ReadCostModel read_costs;
