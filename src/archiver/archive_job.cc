@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "archiver/hot_replica_drop.h"
 #include "archiver/job_forecast.h"
 #include "archiver/meta_retry.h"
 #include "base/units.h"
@@ -181,6 +182,9 @@ proto::JobProfile ArchiveJob::GetProfile() const {
 Task<absl::Status> ArchiveJob::ArchiveSelection() {
   SetPhase(proto::JOB_STATE_SELECTING);
   StopIfWindowEnded();
+  if (selection_.stripes().empty() && !is_stopping_.is_set()) {
+    co_await DropColdHotReplicas(services_, record_);
+  }
   for (int pass_count = 0; !is_stopping_.is_set();) {
     CO_ASSIGN_OR_RETURN(const bool may_archive_more, co_await RunPass());
     // The job outlasts any outage of a group: the next pass waits for it.

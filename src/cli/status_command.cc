@@ -164,6 +164,10 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
   absl::PrintF("Archived   %d stripes, %s of data (%s deleted), %s of parity\n",
                count("stripe_count"), size("archived_bytes"), size("deleted_archived_bytes"),
                size("parity_bytes"));
+  if (count("hot_copy_count") > 0) {
+    absl::PrintF("Hot        %d replicas of archived blocks, %s\n", count("hot_copy_count"),
+                 size("hot_copy_bytes"));
+  }
   absl::PrintF(
       "Copies     %d damaged, %d spare (%s), %d awaiting deletion (%s), %d being written\n",
       count("damaged_copy_count"), count("spare_copy_count"), size("spare_copy_bytes"),

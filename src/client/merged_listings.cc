@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "client/meta_groups.h"
-#include "metadata/block_copies.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/limits.h"
 #include "metadata/slots.h"
 
@@ -240,7 +240,8 @@ Task<absl::Status> MarkArchivedObjects(MetaGroups& groups, proto::ListObjectsRes
   }
   if (is_archived.empty()) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(const auto found, co_await groups.Call(std::move(request), timeout));
-  for (const auto& block : found.blocks()) is_archived[GetOriginalId(block)] = IsStriped(block);
+  for (const auto& block : found.blocks())
+    is_archived[GetOriginalId(block)] = IsArchivedAndCold(block);
   for (proto::ListedObject& object : *page.mutable_objects()) {
     if (is_archived[object.foreign_block_id()]) object.set_archived(true);
   }

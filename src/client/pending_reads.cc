@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "metadata/block_copies.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/reader.h"
 #include "net/rpc_status.h"
 
@@ -17,14 +17,16 @@ constexpr Duration kRetryInterval = 200ms;
 
 void PendingReads::AddRead(const proto::BlockRecord& block, uint64_t byte_count,
                            int64_t now_unix_ms) {
-  const bool is_covered = now_unix_ms <= block.read_until_unix_ms();
-  if (!IsArchivable(block) || (is_covered && byte_count == 0)) return;
+  const bool is_covered = now_unix_ms <= block.read_until_unix_ms() || !StoresReadTimes(block);
+  if (block.deleted() || (is_covered && byte_count == 0)) return;
   // `meta` validates the IDs that it stores.
   const BlockId block_id = BlockId::FromBytes(block.block_id()).value();
   const std::scoped_lock lock(mutex_);
   BytesByBlock& reads = is_covered ? covered_reads_ : uncovered_reads_;
   if (reads.size() < max_block_count_ || reads.contains(block_id)) {
-    reads[block_id] += byte_count;
+    BlockReads& entry = reads[block_id];
+    entry.byte_count += byte_count;
+    entry.archived_length = LacksHotReplicas(block) ? block.length() : 0;
   } else if (!is_covered) {
     has_lost_reads_ = true;
   }
@@ -44,13 +46,14 @@ std::vector<proto::ReportReadsRequest> PendingReads::TakeReports() {
     reports.emplace_back().set_has_lost_reads(true);
   }
   for (const BytesByBlock* reads : {&uncovered_reads, &covered_reads}) {
-    for (const auto& [block_id, byte_count] : *reads) {
+    for (const auto& [block_id, entry] : *reads) {
       if (reports.empty() || reports.back().reads_size() == metadata::kMaxPageEntries) {
         reports.emplace_back();
       }
       proto::ReportReadsRequest::Read& read = *reports.back().add_reads();
       read.set_block_id(block_id.ToBytes());
-      read.set_read_bytes(byte_count);
+      read.set_read_bytes(entry.byte_count);
+      read.set_archived_length(entry.archived_length);
       read.set_is_covered(reads == &covered_reads);
     }
   }

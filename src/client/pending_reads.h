@@ -21,8 +21,9 @@ class PendingReads {
 
   explicit PendingReads(size_t max_block_count = 1'000'000) : max_block_count_(max_block_count) {}
 
-  // Ignores a block that cannot be archived, and a read of no bytes that its record covers. If an
-  // uncovered read does not fit, the next report says that reads were lost. Thread-safe.
+  // Ignores a read of no bytes that the block's record covers, as that of an archived block without
+  // hot replicas does. If an uncovered read does not fit, the next report says that reads were
+  // lost. Thread-safe.
   void AddRead(const proto::BlockRecord& block, uint64_t byte_count, int64_t now_unix_ms);
 
   // Returns once `send` has delivered the reads that were added before the call. Repeats it after
@@ -30,7 +31,11 @@ class PendingReads {
   Task<void> Flush(SendFunction send);
 
  private:
-  using BytesByBlock = absl::flat_hash_map<BlockId, uint64_t>;
+  struct BlockReads {
+    uint64_t byte_count = 0;
+    uint64_t archived_length = 0;  // See ReportReadsRequest.
+  };
+  using BytesByBlock = absl::flat_hash_map<BlockId, BlockReads>;
 
   std::vector<proto::ReportReadsRequest> TakeReports();
 

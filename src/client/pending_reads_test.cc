@@ -52,10 +52,16 @@ TEST_F(PendingReadsTest, CoveredAndRepeatedReadsDisplaceNoUncoveredOne) {
   for (const auto& read : report.reads()) EXPECT_EQ(read.read_bytes(), read.is_covered() ? 1 : 15);
 }
 
-TEST_F(PendingReadsTest, ArchivedBlocksAndCoveredLookupsAreNotReported) {
+TEST_F(PendingReadsTest, ArchivedBlocksCountOnlyForRatesAndCoveredLookupsNotAtAll) {
   proto::BlockRecord archived = MakeBlock(1);
   archived.set_stripe_id("stripe");
+  archived.set_length(7);
   reads_.AddRead(archived, 1, kNowUnixMs);
+  const proto::ReportReadsRequest report = Flush();
+  ASSERT_EQ(report.reads_size(), 1);
+  EXPECT_TRUE(report.reads(0).is_covered());
+  EXPECT_EQ(report.reads(0).archived_length(), 7);
+  reads_.AddRead(archived, 0, kNowUnixMs);
   reads_.AddRead(MakeBlock(2, kNowUnixMs), 0, kNowUnixMs);
   EXPECT_EQ(Flush().reads_size(), 0);
 }

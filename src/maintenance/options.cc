@@ -26,6 +26,10 @@ absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& 
     options.rebalance_threshold = value->AsNumber(0, kMaxRebalanceThreshold);
   }
   if (auto value = table.Find("rebalance_delay")) options.rebalance_delay = value->AsDuration();
+  if (auto value = table.Find("hot_read_rate")) options.hot_read_rate = value->AsRate();
+  if (auto value = table.Find("hot_replica_budget")) {
+    options.hot_replica_budget = value->AsNumber(0, 1);
+  }
   if (auto value = table.Find("scrub_interval")) {
     options.scrub_interval = value->AsPositiveDuration();
   }

@@ -22,6 +22,10 @@ struct MaintenanceOptions {
   // A node that holds less than this fraction of its share for rebalance_delay receives copies.
   double rebalance_threshold = 0.75;
   Duration rebalance_delay = 5min;
+  // An archived block that is read at this many bytes per second gets hot replicas, which together
+  // take at most this fraction of the cluster's capacity. See journal/hot-replicas.md.
+  double hot_read_rate = 256 * kKiB;
+  double hot_replica_budget = 0.01;
   // Each node's copies are verified once in this time, unless that would exceed scrub_rate.
   Duration scrub_interval = 10min;
   double scrub_rate = 8 * kMiB;  // Bytes per second and disk.

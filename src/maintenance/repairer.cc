@@ -37,9 +37,20 @@ void AppendSuspectSet(SuspectSet suspects, std::vector<SuspectSet>& suspect_sets
   suspect_sets.push_back(std::move(suspects));
 }
 
+bool HasDrainingCopy(const ProtectionGroup& group, const Topology& topology) {
+  return std::ranges::any_of(group.blocks, [&](const proto::BlockRecord& block) {
+    return std::ranges::any_of(block.copies(), [&](const proto::BlockCopy& copy) {
+      const NodeState& state = topology.node_state(copy.node_id());
+      return copy.state() == proto::COPY_LIVE && state.draining && !state.in_maintenance;
+    });
+  });
+}
+
+// A drain has the share of a rebuild, so that switching its nodes off first gains nothing.
 PlanPriority GetPriority(const ProtectionGroup& group, const Topology& topology) {
   const int loss_margin = GetLossMargin(group, topology);
-  const bool is_urgent = loss_margin < (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1);
+  const bool is_urgent = loss_margin < (group.stripe ? kParityPieceCount : kLiveReplicaCount - 1) ||
+                         HasDrainingCopy(group, topology);
   return {.rank = loss_margin, .claim = is_urgent ? ShareClaim::kUrgent : ShareClaim::kBase};
 }
 
@@ -74,14 +85,32 @@ Task<bool> Repairer::MoveCopy(const ProtectionGroup& group, NodeId source, NodeI
   const RepairContext context = MakeContext(group, {});
   const std::optional<RepairStep> step = StepChooser(group, context).MoveCopy(source, destination);
   if (!step) co_return false;
+  co_return co_await RunOptionalStep(group, *step, "rebalance");
+}
+
+Task<uint64_t> Repairer::AddHotReplicas(const ProtectionGroup& group, uint8_t piece_index) {
+  const RepairContext context = MakeContext(group, {});
+  const std::optional<RepairStep> step = StepChooser(group, context).AddHotReplicas(piece_index);
+  if (!step) co_return 0;
+  uint64_t bytes = 0;
+  for (const PlanOutput& output : step->plan.outputs) {
+    // Unlike the repair topology, the cluster's leaves out the disks' reserves.
+    if (!services_.cluster.topology().CanStore(output.node, output.length)) co_return 0;
+    bytes += output.length;
+  }
+  const bool is_committed = co_await RunOptionalStep(group, *step, "hot_replicas");
+  co_return is_committed ? bytes : 0;
+}
+
+Task<bool> Repairer::RunOptionalStep(const ProtectionGroup& group, const RepairStep& step,
+                                     const char* name) {
   FailureHistory failures;
-  const std::optional<absl::Status> status = co_await RunTransfer(*step, PlanPriority(), failures);
+  const std::optional<absl::Status> status = co_await RunTransfer(step, PlanPriority(), failures);
   if (!status) co_return false;
-  metrics_.steps.Add({{"step", "rebalance"}, {"result", status->ok() ? "done" : "failed"}})
-      .Increment();
-  spdlog::info("repair step=rebalance {}_id={} source={} destination={}: {}",
-               group.stripe ? "stripe" : "block", EncodeHex(group.id()), source, destination,
-               status->ToString());
+  metrics_.steps.Add({{"step", name}, {"result", status->ok() ? "done" : "failed"}}).Increment();
+  spdlog::info("repair step={} {}_id={} source={} destination={}: {}", name,
+               group.stripe ? "stripe" : "block", EncodeHex(group.id()),
+               step.plan.steps.front().node, step.plan.outputs.front().node, status->ToString());
   co_return status->ok();
 }
 

@@ -36,6 +36,8 @@ class Repairer {
 
   // Moves the copy of `group` on `source`, at the lowest priority. Returns whether it did.
   Task<bool> MoveCopy(const ProtectionGroup& group, NodeId source, NodeId destination);
+  // Adds the hot replicas that a piece lacks, at the lowest priority. Returns their bytes.
+  Task<uint64_t> AddHotReplicas(const ProtectionGroup& group, uint8_t piece_index);
 
  private:
   using Turn = DamageTable::Turn;
@@ -78,6 +80,10 @@ class Repairer {
   // start because its links had no capacity.
   Task<std::optional<absl::Status>> RunStep(const ProtectionGroup& group, const RepairStep& step,
                                             FailureHistory& failures);
+  // Runs a step that no damage asks for, under the metric label `name`. Returns whether it
+  // committed.
+  Task<bool> RunOptionalStep(const ProtectionGroup& group, const RepairStep& step,
+                             const char* name);
   Task<std::optional<absl::Status>> RunTransfer(const RepairStep& step, PlanPriority priority,
                                                 FailureHistory& failures);
   Task<absl::StatusOr<PlanResult>> RunPlan(const RepairStep& step, TransferId grant,

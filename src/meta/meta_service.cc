@@ -118,6 +118,8 @@ Task<absl::StatusOr<proto::MetaResponse>> MetaService::Serve(proto::MetaRequest 
     result = co_await RecordReads(std::move(request));
   } else if (IsMethod<proto::GetReadRatesRequest>(request)) {
     result = co_await reads_.GetReadRates(request);
+  } else if (IsMethod<proto::TakePopularBlocksRequest>(request)) {
+    result = co_await reads_.TakePopularBlocks(request);
   } else if (IsMethod<proto::GetClusterViewRequest>(request)) {
     CO_ASSIGN_OR_RETURN(auto body,
                         metadata::ParseRequestBody<proto::GetClusterViewRequest>(request));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace {
 
 // The time constant of the decay.
 constexpr double kWindowSeconds = 600;
+// Hot replicas then cost a quarter of the bytes that customers have just read. One pass over a
+// block, as by a backup, never makes it popular.
+constexpr double kMinPopularReadCount = 8;
 
 }  // namespace
 
@@ -26,6 +30,24 @@ void ReadRateTable::AddRead(BlockId block_id, uint64_t byte_count, int64_t now_u
 double ReadRateTable::GetRate(BlockId block_id) const {
   const auto entry = rates_.find(block_id);
   return entry == rates_.end() ? 0 : GetDecayedRate(entry->second);
+}
+
+void ReadRateTable::NoteIfPopular(BlockId block_id, uint64_t length) {
+  if (popular_blocks_.size() < max_block_count_ &&
+      GetRate(block_id) * kWindowSeconds >= kMinPopularReadCount * static_cast<double>(length)) {
+    popular_blocks_.insert(block_id);
+  }
+}
+
+std::vector<BlockId> ReadRateTable::TakePopularBlocks(double min_bytes_per_s, size_t max_count) {
+  std::vector<BlockId> block_ids;
+  for (const BlockId block_id : std::exchange(popular_blocks_, {})) {
+    if (GetRate(block_id) >= min_bytes_per_s) block_ids.push_back(block_id);
+  }
+  std::ranges::sort(block_ids, std::greater(),
+                    [this](BlockId block_id) { return std::pair(GetRate(block_id), block_id); });
+  block_ids.resize(std::min(block_ids.size(), max_count));
+  return block_ids;
 }
 
 double ReadRateTable::GetDecayedRate(const Rate& rate) const {

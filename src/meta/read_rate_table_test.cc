@@ -17,6 +17,20 @@ TEST(ReadRateTableTest, RatesAddUpAndDecay) {
   EXPECT_EQ(table.GetRate(BlockId(1, 3)), 0);
 }
 
+TEST(ReadRateTableTest, PopularBlocksAreReadOftenAndFastAndAreTakenOnce) {
+  ReadRateTable table;
+  const auto read = [&](uint64_t number, uint64_t length, uint64_t read_count) {
+    table.AddRead(BlockId(1, number), length * read_count, 0);
+    table.NoteIfPopular(BlockId(1, number), length);
+  };
+  read(1, 600'000, 2);
+  read(2, 6, 20);
+  read(3, 600, 20);
+  read(4, 600, 30);
+  EXPECT_EQ(table.TakePopularBlocks(1, 10), (std::vector{BlockId(1, 4), BlockId(1, 3)}));
+  EXPECT_TRUE(table.TakePopularBlocks(1, 10).empty());
+}
+
 TEST(ReadRateTableTest, ScanOfColdBlocksDoesNotEvictAHotOne) {
   ReadRateTable table(/*max_block_count=*/100);
   table.AddRead(BlockId(2, 0), 6000, 0);

@@ -37,6 +37,7 @@ Task<ReadTracker::Result> ReadTracker::RecordRates(const proto::MetaRequest& env
     for (proto::ReportReadsRequest::Read& read : *request.mutable_reads()) {
       ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(read.block_id()));
       if (read.read_bytes() > 0) rates_.AddRead(block_id, read.read_bytes(), now_unix_ms);
+      if (read.archived_length() > 0) rates_.NoteIfPopular(block_id, read.archived_length());
       if (!read.is_covered()) *uncovered.add_reads() = std::move(read);
     }
     return uncovered.SerializeAsString();
@@ -49,6 +50,20 @@ Task<ReadTracker::Result> ReadTracker::GetReadRates(const proto::MetaRequest& en
     proto::GetReadRatesResponse response;
     for (const std::string& bytes : request.block_ids()) {
       ASSIGN_OR_RETURN(const BlockId block_id, BlockId::FromBytes(bytes));
+      response.add_bytes_per_second(rates_.GetRate(block_id));
+    }
+    return response.SerializeAsString();
+  });
+}
+
+Task<ReadTracker::Result> ReadTracker::TakePopularBlocks(const proto::MetaRequest& envelope) {
+  return rate_pool_.Run([this, &envelope]() -> Result {
+    ASSIGN_OR_RETURN(const auto request,
+                     ParseRequestBody<proto::TakePopularBlocksRequest>(envelope));
+    proto::TakePopularBlocksResponse response;
+    for (const BlockId block_id : rates_.TakePopularBlocks(
+             request.min_bytes_per_second(), metadata::ClampPageLimit(request.limit()))) {
+      response.add_block_ids(block_id.ToBytes());
       response.add_bytes_per_second(rates_.GetRate(block_id));
     }
     return response.SerializeAsString();

@@ -31,6 +31,7 @@ class ReadTracker {
   // which is empty if it needs no transaction.
   Task<Result> RecordRates(const proto::MetaRequest& envelope);
   Task<Result> GetReadRates(const proto::MetaRequest& envelope);
+  Task<Result> TakePopularBlocks(const proto::MetaRequest& envelope);
 
   // Returns the SelectColdBlocksResponse `page` with the writer's rates, if it answers.
   Task<std::string> AddReadRates(std::string page, BlockingPool& scan_pool);

@@ -10,6 +10,7 @@
 #include "metadata/deletion_rule.h"
 #include "metadata/digest_index.h"
 #include "metadata/holes.h"
+#include "metadata/hot_replicas.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -39,7 +40,10 @@ void CountBlock(Transaction& state, const proto::BlockRecord& block, int64_t sig
     state.AddSpace(Space::kBacklogBlockCountFieldNumber, sign);
     state.AddSpace(Space::kBacklogBytesFieldNumber, bytes);
   }
-  const int spare_count = CountBlockCopies(block, proto::COPY_SPARE);
+  const int hot_count = CountHotReplicas(block);
+  const int spare_count = CountBlockCopies(block, proto::COPY_SPARE) - hot_count;
+  state.AddSpace(Space::kHotCopyCountFieldNumber, sign * hot_count);
+  state.AddSpace(Space::kHotCopyBytesFieldNumber, bytes * hot_count);
   state.AddSpace(Space::kLiveCopyBytesFieldNumber,
                  bytes * CountBlockCopies(block, proto::COPY_LIVE));
   state.AddSpace(Space::kSpareCopyCountFieldNumber, sign * spare_count);
@@ -153,7 +157,12 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
   } else if (NeedsRepair(before)) {
     state.Delete(MakeKey(Table::kDamaged, before.block_id()));
   }
-  if (CountBlockCopies(after, proto::COPY_SPARE) > 0) {
+  if (CountHotReplicas(after) > 0 && CountHotReplicas(before) == 0) {
+    state.PutBytes(MakeKey(Table::kHotBlock, after.block_id()));
+  } else if (CountHotReplicas(before) > 0 && CountHotReplicas(after) == 0) {
+    state.Delete(MakeKey(Table::kHotBlock, before.block_id()));
+  }
+  if (std::ranges::any_of(after.copies(), IsReclaimableSpare)) {
     state.PutBytes(MakeKey(Table::kSpareStripe, after.stripe_id()));
   }
   if (!before.block_id().empty()) CountBlock(state, before, -1);
@@ -162,6 +171,9 @@ void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::
 
 void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,
                 proto::TombstoneCause cause = proto::TOMBSTONE_CAUSE_UNSPECIFIED) {
+  for (proto::BlockCopy& copy : *after.mutable_copies()) {
+    if (copy.state() != proto::COPY_SPARE || after.deleted()) copy.clear_is_hot();
+  }
   UpdateIndexes(state, before, after, cause);
   if (before.is_open() && !after.is_open()) MarkUnconfirmedAppends(state, before, after);
   if (after.has_origin()) after.mutable_origin()->clear_kept_runs();

@@ -7,6 +7,7 @@
 #include "metadata/block_sample.h"
 #include "metadata/bucket_summary.h"
 #include "metadata/handlers.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 
@@ -41,13 +42,15 @@ void StoreRead(Transaction& state, const std::string& block_id) {
     const auto forward = state.Find<proto::ForwardRecord>(MakeKey(Table::kForward, block_id));
     if (forward) block = state.GetBlock(forward->block_id());
   }
-  if (!block || !IsArchivable(*block) || state.now_unix_ms() <= block->read_until_unix_ms()) return;
+  if (!block || !StoresReadTimes(*block) || state.now_unix_ms() <= block->read_until_unix_ms())
+    return;
   const int64_t age_ms = state.now_unix_ms() - block->written_at_unix_ms();
   block->set_read_until_unix_ms(
       state.now_unix_ms() +
       std::clamp<int64_t>(age_ms / kCoveredAgeDivisor, 0, ToMilliseconds(kMaxCoveredTime)));
   // No index depends on this field.
   state.Put(MakeKey(Table::kBlock, block->block_id()), *block);
+  if (IsStriped(*block)) return;
   proto::BlockReadRecord reads;
   reads.set_last_read_at_unix_ms(block->read_until_unix_ms());
   state.Put(MakeKey(Table::kBlockReads, block->block_id()), reads);

@@ -44,6 +44,7 @@ enum class Table : char {
   kTombstone = 't',        // node ID, copy ID -> CopyRecord
   kStripe = 's',           // stripe ID -> StripeRecord
   kSpareStripe = 'q',      // stripe ID -> nothing
+  kHotBlock = 'k',         // block ID -> nothing
   kSparseStripe = 'x',     // stripe ID -> nothing
   kCompactionIndex = 'S',  // order, gain rank or Unix time, block or stripe ID -> nothing
   kQuarantine = 'Q',       // node ID, copy ID -> nothing

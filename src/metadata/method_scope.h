@@ -91,6 +91,7 @@ STRIPELINE_DEFINE_ID_LIST(OpenAttemptsRequest, attempts)
 STRIPELINE_DEFINE_ID_LIST(CommitStripesRequest, stripes)
 STRIPELINE_DEFINE_ID_LIST(AbortAttemptsRequest, attempt_ids)
 STRIPELINE_DEFINE_ID_LIST(ReclaimSparesRequest, stripe_ids)
+STRIPELINE_DEFINE_ID_LIST(DropHotReplicasRequest, block_ids)
 #undef STRIPELINE_DEFINE_ID_LIST
 inline auto GetIdLists(proto::PurgeCopiesRequest& request) {
   return std::tuple(request.mutable_copies(), request.mutable_unconfirmed_copy_ids(),

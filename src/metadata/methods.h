@@ -113,6 +113,8 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(AbortAttempts,     AttemptResults,           kTransaction) \
   X(ListSpareStripes,  ListStripeIdsResponse,    kScan)        \
   X(ReclaimSpares,     ReclaimSparesResponse,    kTransaction) \
+  X(ListHotBlocks,     ListBlocksResponse,       kScan)        \
+  X(DropHotReplicas,   ReclaimSparesResponse,    kTransaction) \
   X(ListTombstones,    ListCopiesResponse,       kScan)        \
   X(PurgeCopies,       MetaAck,                  kTransaction) \
   X(UnfreezeDeletes,   MetaAck,                  kTransaction) \
@@ -138,6 +140,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(NodeHeartbeat,     NodeHeartbeatResponse,    kSoftState)   \
   X(CatchUpWithRoot,   MetaAck,                  kSoftState)   \
   X(GetReadRates,      GetReadRatesResponse,     kSoftState)   \
+  X(TakePopularBlocks, TakePopularBlocksResponse, kSoftState)  \
   X(GetNodeTable,      NodeTablePage,            kScan)        \
   X(GetClusterView,    ClusterView,              kSoftState)
 // clang-format on

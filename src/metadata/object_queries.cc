@@ -7,6 +7,7 @@
 #include "metadata/block_copies.h"
 #include "metadata/completed_uploads.h"
 #include "metadata/handlers.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/limits.h"
 #include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
@@ -39,7 +40,7 @@ struct RequestedRange {
 bool IsArchived(const Reader& state, const proto::Extent& first_extent) {
   if (first_extent.block_id().empty()) return false;
   const std::optional<proto::BlockRecord> block = state.FindCurrentBlock(first_extent.block_id());
-  return block && IsStriped(*block);
+  return block && IsArchivedAndCold(*block);
 }
 
 bool IsForeign(const Reader& state, const proto::Extent& first_extent) {
@@ -229,7 +230,7 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   const proto::Extent& first_extent = GetFirstExtent(response);
   const bool has_first_block =
       !response.blocks().empty() && GetOriginalId(response.blocks(0)) == first_extent.block_id();
-  response.set_archived(has_first_block ? IsStriped(response.blocks(0))
+  response.set_archived(has_first_block ? IsArchivedAndCold(response.blocks(0))
                                         : IsArchived(state, first_extent));
   response.set_is_first_block_foreign(!has_first_block && IsForeign(state, first_extent));
   if (request.with_stripes()) AddStripes(state, response);

@@ -9,6 +9,7 @@
 #include "metadata/deletion_rule.h"
 #include "metadata/disks.h"
 #include "metadata/handlers.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/protection.h"
 #include "metadata/recovery.h"
 
@@ -40,7 +41,7 @@ void PurgeCopy(Transaction& state, const proto::CopyLocation& location, DeleteOu
 
 bool TombstoneSpares(Transaction& state, std::span<const proto::BlockRecord> pieces) {
   const auto has_spares = [](const proto::BlockRecord& piece) {
-    return CountBlockCopies(piece, proto::COPY_SPARE) > 0;
+    return std::ranges::any_of(piece.copies(), IsReclaimableSpare);
   };
   const auto is_protected = [&](const proto::BlockRecord& piece) {
     return IsFullyProtected(state, piece);
@@ -51,8 +52,7 @@ bool TombstoneSpares(Transaction& state, std::span<const proto::BlockRecord> pie
   for (const proto::BlockRecord& piece : pieces) {
     if (!has_spares(piece)) continue;
     proto::BlockRecord trimmed = piece;
-    RemoveBlockCopies(
-        trimmed, [](const proto::BlockCopy& copy) { return copy.state() == proto::COPY_SPARE; });
+    RemoveBlockCopies(trimmed, IsReclaimableSpare);
     UpdateBlock(state, piece, trimmed, proto::TOMBSTONE_SPARE_REPLICA);
   }
   state.Delete(MakeKey(Table::kSpareStripe, pieces.front().stripe_id()));

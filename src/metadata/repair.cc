@@ -45,6 +45,10 @@ absl::Status AddCopies(Transaction& state, const std::string& attempt_id,
           absl::StrCat("copy_id=", EncodeHex(copy.copy_id()), " is already live"));
     }
     SetBlockCopy(block, copy, repair.add_as_spares() ? proto::COPY_SPARE : proto::COPY_LIVE);
+    if (known == nullptr) block.mutable_copies()->rbegin()->set_is_hot(repair.are_spares_hot());
+  }
+  if (repair.are_spares_hot()) {
+    block.set_read_until_unix_ms(std::max(block.read_until_unix_ms(), state.now_unix_ms()));
   }
   return absl::OkStatus();
 }

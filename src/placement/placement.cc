@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 #include "placement/enum_names.h"
@@ -20,7 +21,11 @@ constexpr int kMaxDrawCount = 32;
 
 // A rack is slow below this fraction of the median uplink rate.
 constexpr double kSlowRackFraction = 0.6;
-// Placements that are drawn to estimate how many blocks would be only in slow racks.
+// Blocks get at most one slow replica if that leaves at least this fraction of them without one.
+constexpr double kMinFastBlockFraction = 0.2;
+// A small node takes as many writes as a large one until it is this much fuller than the cluster.
+constexpr double kMaxUsageExcess = 0.02;
+// Placements that are drawn to estimate how many blocks would have too many slow replicas.
 constexpr uint64_t kCalibrationDrawCount = 16384;
 
 bool SharesRack(const Topology& topology, std::span<const NodeId> nodes, NodeId node) {
@@ -83,11 +88,21 @@ size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nod
   return max_count;
 }
 
+bool HasUniformWeights(const Topology& topology) {
+  std::set<double> weights;
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    weights.insert(topology.node(node).placement_weight);
+  }
+  weights.erase(0);
+  return weights.size() <= 1;
+}
+
 ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& options)
     : topology_(&topology),
       options_(options),
       rack_nodes_(topology.rack_count()),
-      is_slow_rack_(topology.rack_count()) {
+      is_slow_rack_(topology.rack_count()),
+      follows_capacities_(HasUniformWeights(topology)) {
   std::vector<NodeId> nodes(topology.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::ranges::sort(nodes, {}, [&](NodeId node) { return std::tie(topology.node(node).name); });
@@ -101,14 +116,37 @@ ReplicaPlacer::ReplicaPlacer(const Topology& topology, const PlacementOptions& o
   }
   if (options.is_link_aware) FindSlowRacks();
   if (options.policy == PlacementPolicy::kCopyset) BuildCopysets();
-  if (slow_nodes_.nodes.empty() || !copysets_.empty()) return;
+  if (!slow_nodes_.nodes.empty() && copysets_.empty()) CalibrateSlowRacks();
+}
+
+// A block with two slow replicas must stay in its one fast rack, which leaves its stripe few
+// layouts. See journal/slow-rack-fill.md.
+void ReplicaPlacer::CalibrateSlowRacks() {
   std::array<double, kReplicaCount + 1> block_counts{};  // By the replicas in slow racks.
   for (uint64_t seed = 0; seed < kCalibrationDrawCount; ++seed) {
     Request request{.random = SeededRandom(seed), .ignores_states = true};
     const ReplicaNodes replicas = DrawReplicas(request);
     if (replicas.back() != kNoNode) ++block_counts[CountSlowNodes(replicas)];
   }
-  slow_gain_probability_ = block_counts.back() / std::max(block_counts.front(), 1.0);
+  std::set<RackId> fast_racks;
+  for (const NodeId node : fast_nodes_.nodes) fast_racks.insert(topology_->rack_of(node));
+  double surplus_count = block_counts[2] + (2 * block_counts[3]);
+  if (options_.policy == PlacementPolicy::kThreeRack && fast_racks.size() > kReplicaCount &&
+      block_counts[0] - surplus_count >= kMinFastBlockFraction * kCalibrationDrawCount) {
+    max_slow_count_ = 1;
+  } else {
+    surplus_count = block_counts[3];
+  }
+  slow_gain_probability_ = surplus_count / std::max(block_counts[0], 1.0);
+}
+
+double ReplicaPlacer::GetCapacityFactor(NodeId node) const {
+  const NodeState& state = topology_->node_state(node);
+  if (!follows_capacities_ || state.capacity_bytes >= topology_->max_capacity_bytes()) return 1;
+  const SpaceTotal space{.capacity_bytes = std::max(static_cast<double>(state.capacity_bytes), 1.0),
+                         .free_bytes = static_cast<double>(state.free_bytes)};
+  if (space.GetUsage() <= topology_->total_space().GetUsage() + kMaxUsageExcess) return 1;
+  return space.capacity_bytes / static_cast<double>(topology_->max_capacity_bytes());
 }
 
 // The slow racks have at most half of the weight, so the others have room for a replica of each
@@ -174,11 +212,17 @@ absl::StatusOr<ReplicaNodes> ReplicaPlacer::ChooseReplicas(uint64_t seed, uint64
   if (replicas.back() == kNoNode) return MakeExhaustedError(request);
   if (slow_nodes_.nodes.empty()) return replicas;
   // Under every policy, the first replica may be alone in its rack.
-  const size_t slow_count = CountSlowNodes(replicas);
-  if (slow_count == kReplicaCount ||
-      (slow_count == 0 && request.random.DrawFraction() < slow_gain_probability_)) {
-    const NodeId node = DrawNode(request, slow_count == 0 ? slow_nodes_ : fast_nodes_, replicas, 1);
-    if (node != kNoNode) replicas.front() = node;
+  const auto replace = [&](NodeId& replica, const WeightedNodes& candidates) {
+    const NodeId node = DrawNode(request, candidates, replicas, 1);
+    if (node != kNoNode) replica = node;
+  };
+  if (CountSlowNodes(replicas) == 0 && request.random.DrawFraction() < slow_gain_probability_) {
+    replace(replicas.front(), slow_nodes_);
+  }
+  for (NodeId& replica : replicas) {
+    if (CountSlowNodes(replicas) > max_slow_count_ && CountSlowNodes({&replica, 1}) == 1) {
+      replace(replica, fast_nodes_);
+    }
   }
   return replicas;
 }
@@ -202,7 +246,10 @@ absl::StatusOr<NodeId> ReplicaPlacer::ChooseReplacement(uint64_t seed, uint64_t 
     if (holder != kNoNode) known_holders.push_back(holder);
   }
   NodeId node = kNoNode;
-  if (CountSlowNodes(known_holders) == kReplicaCount - 1 && known_holders.size() < kReplicaCount) {
+  // The slow racks' weight would make their uplinks the bottleneck of every rebuild.
+  const bool needs_own_rack = options_.policy != PlacementPolicy::kTwoRack ||
+                              CountSlowNodes(known_holders) >= max_slow_count_;
+  if (!slow_nodes_.nodes.empty() && needs_own_rack) {
     node = DrawNode(request, fast_nodes_, known_holders, 1);
   }
   if (node == kNoNode) node = DrawNextNode(request, known_holders);
@@ -247,14 +294,16 @@ NodeId ReplicaPlacer::DrawNode(Request& request, const WeightedNodes& candidates
   for (int draw = 0; draw < kMaxDrawCount && !candidates.nodes.empty(); ++draw) {
     const NodeId node =
         candidates.nodes[DrawWeightedIndex(candidates.cumulative_weights, request.random)];
-    if (is_accepted(node)) return node;
+    if (!is_accepted(node)) continue;
+    const double factor = GetCapacityFactor(node);
+    if (factor == 1 || request.random.DrawFraction() < factor) return node;
   }
   // Weighted reservoir sampling over the accepted nodes.
   NodeId chosen = kNoNode;
   double total_weight = 0;
   for (const NodeId node : candidates.nodes) {
     if (!is_accepted(node)) continue;
-    const double weight = topology_->node(node).placement_weight;
+    const double weight = topology_->node(node).placement_weight * GetCapacityFactor(node);
     total_weight += weight;
     if (request.random.DrawFraction() * total_weight <= weight) chosen = node;
   }

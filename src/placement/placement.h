@@ -32,8 +32,8 @@ struct PlacementOptions {
   PlacementPolicy policy = PlacementPolicy::kThreeRack;
   int copysets_per_node = 4;
   uint64_t copyset_seed = 0;
-  // Keeps a replica of each block outside the slow racks: those whose uplink is much slower than
-  // that of the median replica. Each rack still receives its weight.
+  // Keeps a replica of each block outside the slow racks, and two if their weight allows it. A slow
+  // rack's uplink is much slower than that of the median replica. Each still receives its weight.
   bool is_link_aware = false;
   // Racks that the configuration declares. The topology lacks those whose nodes never registered.
   std::vector<std::string> declared_rack_names;
@@ -50,8 +50,12 @@ size_t CountNodesInRack(const Topology& topology, std::span<const NodeId> nodes,
 // Returns the largest number of `nodes` in one rack.
 size_t CountMaxNodesInRack(const Topology& topology, std::span<const NodeId> nodes);
 
-// Chooses nodes for replicas, in proportion to NodeSpec::placement_weight, among the nodes for
-// which Topology::CanStore() holds at the time of the call.
+// Returns whether nodes should hold bytes in proportion to their capacities, because the operator
+// has not given them different placement weights above zero.
+bool HasUniformWeights(const Topology& topology);
+
+// Chooses nodes for replicas, in proportion to their capacities or else NodeSpec::placement_weight,
+// among the nodes for which Topology::CanStore() holds at the time of the call.
 //
 // A result depends only on the seed and on the nodes' names, racks, weights and states, not on the
 // order in which nodes were added. A call takes O(log nodes) unless most nodes are ineligible.
@@ -67,7 +71,8 @@ class ReplicaPlacer {
   absl::StatusOr<ReplicaNodes> ChooseReplicas(uint64_t seed, uint64_t length,
                                               std::span<const NodeId> excluded = {}) const;
 
-  // Returns one more node for a block that has replicas on `holders`, under the same rules.
+  // Returns one more node for a block that has replicas on `holders`, under the same rules, but
+  // outside the slow racks if possible.
   absl::StatusOr<NodeId> ChooseReplacement(uint64_t seed, uint64_t length,
                                            std::span<const NodeId> holders,
                                            std::span<const NodeId> excluded = {}) const;
@@ -93,6 +98,9 @@ class ReplicaPlacer {
 
   void FindSlowRacks();
   void BuildCopysets();
+  void CalibrateSlowRacks();
+  // Returns the factor of at most 1 by which the node's capacity lowers its weight.
+  double GetCapacityFactor(NodeId node) const;
   size_t CountSlowNodes(std::span<const NodeId> nodes) const;
   // As ChooseReplicas(), without regard to link rates. The last node is kNoNode on failure.
   ReplicaNodes DrawReplicas(Request& request) const;
@@ -110,7 +118,9 @@ class ReplicaPlacer {
   std::vector<bool> is_slow_rack_;
   WeightedNodes slow_nodes_;
   WeightedNodes fast_nodes_;
-  // For each block that loses a replica in a slow rack, one that has none there gains one.
+  bool follows_capacities_;
+  size_t max_slow_count_ = kReplicaCount - 1;  // Of a block's replicas.
+  // For each replica that a block loses in slow racks, one that has none there gains one.
   double slow_gain_probability_ = 0;
   std::vector<ReplicaNodes> copysets_;
   std::vector<double> copyset_cumulative_weights_;

@@ -153,6 +153,47 @@ TEST(PlacementTest, LinkAwareKeepsAReplicaOutsideSlowRacksAndFillsRacksEvenly) {
   }
 }
 
+TEST(PlacementTest, FewSlowRacksGetTheirShareWithOneReplicaOfABlockAndNoReplacements) {
+  constexpr uint64_t kBlockCount = 50'000;
+  const Topology topology =
+      BuildTopology({{.count = 8, .nodes_per_rack = 4, .node_rate = 1, .uplink_rate = 10},
+                     {.count = 2, .nodes_per_rack = 4, .node_rate = 1, .uplink_rate = 1}})
+          .value();
+  const auto is_slow = [&](NodeId node) { return topology.rack_of(node) >= 8; };
+  const ReplicaPlacer placer(topology, {.is_link_aware = true});
+  double slow_count = 0;
+  for (uint64_t seed = 0; seed < kBlockCount; ++seed) {
+    const ReplicaNodes nodes = placer.ChooseReplicas(seed, 1).value();
+    ASSERT_LE(std::ranges::count_if(nodes, is_slow), 1);
+    ASSERT_EQ(CountMaxNodesInRack(topology, nodes), 1);
+    slow_count += static_cast<double>(std::ranges::count_if(nodes, is_slow));
+    ASSERT_FALSE(is_slow(placer.ChooseReplacement(seed, 1, std::array{0U, 4U}).value()));
+  }
+  EXPECT_NEAR(slow_count / (kReplicaCount * kBlockCount), 0.2, 0.005);
+}
+
+TEST(PlacementTest, NodesOfDifferentSizesFillEvenly) {
+  Topology topology = MakeTopology(12);
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    const uint64_t capacity = uint64_t{2000} << (node % 3);
+    topology.SetNodeState(node, {.capacity_bytes = capacity, .free_bytes = capacity});
+  }
+  const ReplicaPlacer placer(topology, {});
+  for (uint64_t seed = 0; topology.total_space().GetUsage() < 0.8; ++seed) {
+    const ReplicaNodes nodes = placer.ChooseReplicas(seed, 1).value();
+    for (const NodeId node : nodes) {
+      NodeState state = topology.node_state(node);
+      --state.free_bytes;
+      topology.SetNodeState(node, state);
+    }
+  }
+  for (NodeId node = 0; node < topology.node_count(); ++node) {
+    const NodeState& state = topology.node_state(node);
+    EXPECT_NEAR(static_cast<double>(state.free_bytes) / static_cast<double>(state.capacity_bytes),
+                0.2, 0.06);
+  }
+}
+
 TEST(PlacementTest, FollowsWeightsInAnyRegistrationOrder) {
   const auto count_first_replicas = [](const std::vector<std::string>& names) {
     Topology topology;

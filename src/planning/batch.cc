@@ -10,6 +10,7 @@
 #include "planning/plan_flows.h"
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
+#include "planning/slow_rack_fill.h"
 #include "planning/stripe_layout.h"
 #include "planning/stripe_sample.h"
 #include "pricing/price_solver.h"
@@ -145,6 +146,18 @@ void OrderStripes(const SourceEstimator& estimator, uint64_t seed,
   stripes = std::move(ordered);
 }
 
+int CountAvoidableSlowedBlocks(const Plan& plan, const StripeBlocks& members,
+                               const Topology& topology) {
+  int count = 0;
+  for (size_t input = 0; input < kStripeBlockCount; ++input) {
+    if (IsSlowedBlock(plan, input, topology) &&
+        !PrefersSpaceToSpeed(members[input], plan.kept[input].node, topology)) {
+      ++count;
+    }
+  }
+  return count;
+}
+
 double SumCrossRackBytes(const Topology& topology, const Batch& batch) {
   double bytes = 0;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
@@ -242,6 +255,7 @@ absl::StatusOr<Batch> ChooseRackMargin(const Topology& topology, std::span<const
 absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const double> link_rates,
                                    std::span<const Block> blocks, BatchOptions options) {
   RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
+  options.striping.slow_piece_count = ComputeSlowPieceTarget(topology);
   ASSIGN_OR_RETURN(Batch best, ChooseRackMargin(topology, link_rates, blocks, options));
   options.keeps_rack_margin = best.keeps_rack_margin;
   StripingOptions striping_options = ApplyStrategy(options);
@@ -294,16 +308,16 @@ BatchSolution SolveBatch(const Topology& topology, std::span<const double> link_
       static_cast<double>(std::max<size_t>(steps.size() - warm_up_count, 1));
   for (size_t step = 0; step < steps.size(); ++step) {
     context.makespan_s = solver.GetMakespanBound();
+    const StripeBlocks members = GatherBlocks(stripes[steps[step].index], blocks);
     const absl::StatusOr<Plan> plan =
-        PlanStripe(options.strategy, GatherBlocks(stripes[steps[step].index], blocks), context,
-                   random.DrawBits());
+        PlanStripe(options.strategy, members, context, random.DrawBits());
     // A stripe that cannot be planned now adds no load. The scheduler reports it.
     const std::vector<LinkBytes> loads =
         plan.ok() ? ComputeLinkBytes(*plan, topology) : std::vector<LinkBytes>();
     solver.AddLoad(loads, steps[step].weight);
     if (step < warm_up_count || !plan.ok()) continue;
     solution.slowed_block_count += warm_up_factor * steps[step].weight *
-                                   CountSlowedBlocks(*plan, topology) /
+                                   CountAvoidableSlowedBlocks(*plan, members, topology) /
                                    static_cast<double>(stripes.size());
     for (const LinkBytes& load : loads) {
       solution.link_bytes[load.link] +=

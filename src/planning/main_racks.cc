@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "planning/slow_rack_fill.h"
 #include "striping/core_racks.h"
 
 namespace stripeline {
@@ -27,7 +28,10 @@ class InputCover {
       InputMask inputs = 0;
       for (uint32_t mask = holder.inputs; mask != 0; mask &= mask - 1) {
         const size_t input = std::countr_zero(mask);
-        if (problem.costs().GetReadRate(holder.node) >= min_rates[input]) inputs |= 1U << input;
+        if (problem.costs().GetReadRate(holder.node) >= min_rates[input] ||
+            PrefersSpaceToSpeed(problem.block(input), holder.node, topology)) {
+          inputs |= 1U << input;
+        }
       }
       rack_holders_[holder.rack_index].push_back(inputs);
     }
@@ -59,19 +63,21 @@ class InputCover {
 
 }  // namespace
 
-MainRacks ChooseMainRacks(const StripeProblem& problem, std::span<const NodeId> parity_nodes) {
+MainRacks ChooseMainRacks(const StripeProblem& problem, std::span<const NodeId> parity_nodes,
+                          InputMask slow_inputs) {
   const Topology& topology = problem.topology();
   const std::span<const HolderRack> racks = problem.racks();
   const int slot_count = std::min(problem.costs().max_pieces_per_rack(), kPreferredPiecesPerRack);
   InputCover cover(problem);
+  cover.Cover(slow_inputs);
   MainRacks main;
-  bool has_slow_parity = false;
+  bool has_slow_piece = slow_inputs != 0;
   int core_slot_count = 0;  // For whichever inputs the other racks leave.
   for (const NodeId node : parity_nodes) {
     if (node == kNoNode) continue;
     const RackId rack = topology.rack_of(node);
     if (IsSlowRack(topology, rack)) {
-      has_slow_parity = true;
+      has_slow_piece = true;
       continue;
     }
     main.racks.push_back(rack);
@@ -100,7 +106,7 @@ MainRacks ChooseMainRacks(const StripeProblem& problem, std::span<const NodeId> 
     main.racks.push_back(best_rack);
     cover.Cover(best_inputs);
   }
-  main.can_hold_all_pieces = !has_slow_parity && cover.CountUncovered() <= core_slot_count;
+  main.can_hold_all_pieces = !has_slow_piece && cover.CountUncovered() <= core_slot_count;
   return main;
 }
 

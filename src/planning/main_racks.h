@@ -18,7 +18,9 @@ struct MainRacks {
 };
 
 // Returns the racks in which a stripe should keep its pieces: those of `parity_nodes`, which may
-// hold kNoNode, and then greedily those that can keep the most blocks.
-MainRacks ChooseMainRacks(const StripeProblem& problem, std::span<const NodeId> parity_nodes);
+// hold kNoNode, and then greedily those that can keep the most blocks. `slow_inputs` stay in slow
+// racks.
+MainRacks ChooseMainRacks(const StripeProblem& problem, std::span<const NodeId> parity_nodes,
+                          InputMask slow_inputs);
 
 }  // namespace stripeline

@@ -7,6 +7,7 @@
 #include "planning/main_racks.h"
 #include "planning/piece_matcher.h"
 #include "planning/read_weights.h"
+#include "planning/slow_rack_fill.h"
 
 namespace stripeline {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 // node than its fastest holder.
 constexpr double kSlowReadCost = 1000;
 constexpr double kFullDiskCost = 100;
+// Any other choice for a block that ChooseSlowHolders() leaves in a slow rack.
+constexpr int64_t kUnusedSlowRackCost = 1000;
 // Verifying a kept replica that no fold reads, however idle its disk is.
 constexpr double kMinSecondReadCost = 90;
 // A piece outside the main racks. A parity must outweigh the differences between uplinks' prices.
@@ -149,12 +152,23 @@ class PiecePlacer {
   PieceRacks MatchPieces() {
     const PieceOccupancy fixed = occupancy_;
     const std::array last_hops = FindLocalRows();
-    main_racks_ = ChooseMainRacks(problem_, last_hops);
+    const InputSources slow_holders = ChooseSlowHolders(problem_, last_hops);
+    InputMask slow_inputs = 0;
+    for (size_t input = 0; input < kStripeBlockCount; ++input) {
+      if (slow_holders[input] != kNoNode) slow_inputs |= 1U << input;
+    }
+    main_racks_ = ChooseMainRacks(problem_, last_hops, slow_inputs);
     AddMainDestinations();
     PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(),
                          costs_.keeps_rack_margin() ? kLostMarginCost : kCrowdingCost);
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
-      matcher.AddPiece(ListKeptOptions(input));
+      PieceMatcher::Options options = ListKeptOptions(input);
+      if (const NodeId node = slow_holders[input]; node != kNoNode) {
+        for (PieceOption& option : options) {
+          option.cost = option.node == node ? 0 : option.cost + kUnusedSlowRackCost;
+        }
+      }
+      matcher.AddPiece(std::move(options));
     }
     const bool are_parities_placed = plan_.outputs[0].node != kNoNode;
     for (size_t row = 0; row < kStripeParityCount && !are_parities_placed; ++row) {
@@ -249,6 +263,11 @@ class PiecePlacer {
     const auto get_read_cost = [&](NodeId node) {
       const double rate = costs_.GetReadRate(node);
       if (rate >= best_rate) return 0.0;
+      // ChooseSlowHolders() decides for a rack that is too slow for rebuilds as well.
+      if (!IsSlowRack(topology(), topology().rack_of(node)) &&
+          PrefersSpaceToSpeed(problem_.block(input), node, topology())) {
+        return 0.0;
+      }
       const double weight = read_weights_.GetWeight(problem_.block(input), rate);
       return std::min(kSlowReadCost * weight * (1 - (rate / best_rate)), kMaxCost);
     };

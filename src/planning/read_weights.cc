@@ -18,13 +18,12 @@ constexpr double kNoticeableReadFraction = 0.002;
 }  // namespace
 
 ReadWeights::ReadWeights(const StripeProblem& problem) {
-  // The draw depends on the members and not on the seed, so planning a stripe again repeats it.
-  uint64_t hash = 0;
   for (size_t input = 0; input < kStripeBlockCount; ++input) {
-    hash = MixBits(hash + problem.block(input).holders[0]);
     mean_read_rate_ += double{problem.block(input).read_rate} / kStripeBlockCount;
   }
-  unread_weight_ = SeededRandom(hash).DrawFraction() < kUnreadMoveFraction ? 1 : kLowUnreadWeight;
+  unread_weight_ = SeededRandom(problem.HashMembers()).DrawFraction() < kUnreadMoveFraction
+                       ? 1
+                       : kLowUnreadWeight;
 }
 
 double ReadWeights::GetWeight(const Block& block, double holder_rate) const {

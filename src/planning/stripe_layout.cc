@@ -17,18 +17,17 @@ bool IsSlowRack(const Topology& topology, RackId rack) {
          kSlowUplinkFraction * topology.total_rate(LinkKind::kUplinkOut);
 }
 
+bool IsSlowedBlock(const Plan& plan, size_t input, const Topology& topology) {
+  const double kept_rate = topology.GetReadRate(plan.kept[input].node);
+  return std::ranges::any_of(plan.inputs[input].holders, [&](NodeId holder) {
+    return holder != kNoNode && kept_rate < kSimilarReadRateFraction * topology.GetReadRate(holder);
+  });
+}
+
 int CountSlowedBlocks(const Plan& plan, const Topology& topology) {
   int count = 0;
   for (size_t input = 0; input < plan.kept.size(); ++input) {
-    const double kept_rate = topology.GetReadRate(plan.kept[input].node);
-    count += std::ranges::any_of(plan.inputs[input].holders,
-                                 [&](NodeId holder) {
-                                   return holder != kNoNode &&
-                                          kept_rate < kSimilarReadRateFraction *
-                                                          topology.GetReadRate(holder);
-                                 })
-                 ? 1
-                 : 0;
+    if (IsSlowedBlock(plan, input, topology)) ++count;
   }
   return count;
 }
@@ -53,6 +52,14 @@ int StripeLayout::CountPieces(RackId rack) const {
 
 int StripeLayout::GetMaxPieceCount() const {
   return racks_.empty() ? 0 : std::ranges::max(racks_, {}, &RackCount::piece_count).piece_count;
+}
+
+int StripeLayout::CountSlowPieces() const {
+  int count = 0;
+  for (const auto& [rack, piece_count] : racks_) {
+    if (IsSlowRack(*topology_, rack)) count += piece_count;
+  }
+  return count;
 }
 
 int StripeLayout::CountScatteredPieces() const {

@@ -22,7 +22,8 @@ inline constexpr int kFreeScatteredPieceCount = 1;
 // Returns whether the rack's uplink is so far below the mean that decodes should not depend on it.
 bool IsSlowRack(const Topology& topology, RackId rack);
 
-// Returns the blocks that a kEncode plan keeps on a far slower node than their fastest holder.
+// Returns whether a kEncode plan keeps `input` on a far slower node than its fastest holder.
+bool IsSlowedBlock(const Plan& plan, size_t input, const Topology& topology);
 int CountSlowedBlocks(const Plan& plan, const Topology& topology);
 
 // The number of a stripe's pieces in each rack. Borrows `topology`.
@@ -39,6 +40,7 @@ class StripeLayout {
   void AddPiece(RackId rack);
   int CountPieces(RackId rack) const;
   int GetMaxPieceCount() const;
+  int CountSlowPieces() const;
   // Returns the pieces outside the main racks, which are the fullest ones that are not slow.
   int CountScatteredPieces() const;
   // Returns those beyond kFreeScatteredPieceCount, with one more piece in `added_rack`.

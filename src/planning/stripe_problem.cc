@@ -54,6 +54,12 @@ double StripeProblem::SumLengths(InputMask inputs) const {
   return static_cast<double>(bytes);
 }
 
+uint64_t StripeProblem::HashMembers() const {
+  uint64_t hash = 0;
+  for (const Block& member : *blocks_) hash = MixBits(hash + member.holders[0]);
+  return hash;
+}
+
 bool StripeProblem::CanStoreParity(RackId rack) const {
   return std::ranges::any_of(topology().nodes_in_rack(rack),
                              [&](NodeId node) { return topology().CanStore(node, max_length_); });

@@ -62,6 +62,8 @@ class StripeProblem {
   uint64_t max_length() const { return max_length_; }
   double padded_bytes() const { return static_cast<double>(kStripeBlockCount * max_length_); }
   double SumLengths(InputMask inputs) const;
+  // Independent of the seed, for draws that planning the stripe again must repeat.
+  uint64_t HashMembers() const;
 
   std::span<const Holder> holders() const { return holders_; }
   std::span<const HolderRack> racks() const { return racks_; }

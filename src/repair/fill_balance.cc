@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <random>
-#include <set>
+
+#include "placement/placement.h"
 
 namespace stripeline {
 namespace {
@@ -17,7 +18,6 @@ constexpr double kMaxFillFraction = 0.9;
 FillBalance::FillBalance(const proto::ClusterView& view, const Topology& topology)
     : nodes_(std::min<size_t>(topology.node_count(), view.statuses_size())) {
   std::vector<NodeId> members;
-  std::set<double> weights;
   double used_bytes = 0;
   double copy_count = 0;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
@@ -25,7 +25,6 @@ FillBalance::FillBalance(const proto::ClusterView& view, const Topology& topolog
     const double weight = topology.node(node).placement_weight;
     if (!status.reported() || !topology.CanStore(node, 0) || weight == 0) continue;
     members.push_back(node);
-    weights.insert(weight);
     used_bytes += nodes_[node].used_bytes = static_cast<double>(status.load().used_bytes());
     copy_count += static_cast<double>(status.load().copy_count());
   }
@@ -33,8 +32,9 @@ FillBalance::FillBalance(const proto::ClusterView& view, const Topology& topolog
   const auto get_capacity = [&](NodeId node) {
     return static_cast<double>(topology.node_state(node).capacity_bytes);
   };
+  const bool follows_capacities = HasUniformWeights(topology);
   const auto get_weight = [&](NodeId node) {
-    return weights.size() > 1 ? topology.node(node).placement_weight : get_capacity(node);
+    return follows_capacities ? get_capacity(node) : topology.node(node).placement_weight;
   };
   double total_weight = 0;
   for (const NodeId node : members) total_weight += get_weight(node);

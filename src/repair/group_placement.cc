@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "coding/reed_solomon.h"
+#include "metadata/hot_replicas.h"
 
 namespace stripeline {
 
@@ -14,8 +15,8 @@ GroupPlacement GroupPlacement::FromGroup(const ProtectionGroup& group) {
   for (uint8_t index = 0; const proto::BlockRecord& block : group.blocks) {
     VisitCopyPlacements(block, [&](const CopyPlacement& copy) {
       placement.copies.emplace_back(copy).piece_index = index;
-      placement.awaits_pieces |= copy.state == proto::COPY_SPARE;
     });
+    placement.awaits_pieces |= std::ranges::any_of(block.copies(), IsReclaimableSpare);
     ++index;
   }
   return placement;

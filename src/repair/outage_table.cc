@@ -82,7 +82,9 @@ std::set<NodeId> OutageTable::ListLeavingNodes(const GroupPlacement& group, int 
   std::set<NodeId> leaving_nodes;
   std::vector<NodeId> deferred_nodes;
   for (const CopyPlacement& copy : group.copies) {
-    if (copy.state != proto::COPY_LIVE || copy.node >= nodes_.size()) continue;
+    // Reclaim would have removed any spare but a hot replica.
+    const bool is_hot = copy.state == proto::COPY_SPARE && !group.awaits_pieces;
+    if ((copy.state != proto::COPY_LIVE && !is_hot) || copy.node >= nodes_.size()) continue;
     const NodeCondition& node = nodes_[copy.node].condition;
     const auto disk = node.passed_disk_delay_counts.find(copy.disk_index);
     const bool is_due = node.passed_delay_count > delay_index ||
@@ -90,7 +92,7 @@ std::set<NodeId> OutageTable::ListLeavingNodes(const GroupPlacement& group, int 
     if (node.draining_disks[copy.disk_index] ||
         (is_due && (group.awaits_pieces || !node.is_in_maintenance))) {
       leaving_nodes.insert(copy.node);
-    } else if (is_due) {
+    } else if (is_due && !is_hot) {
       deferred_nodes.push_back(copy.node);
     }
   }

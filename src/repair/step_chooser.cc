@@ -9,8 +9,11 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/copy_messages.h"
+#include "metadata/hot_replicas.h"
 #include "packing/trailer.h"
 #include "placement/random.h"
+#include "planning/plan_flows.h"
+#include "planning/slow_rack_fill.h"
 #include "planning/stripe_layout.h"
 #include "repair/compaction_policy.h"
 
@@ -55,6 +58,19 @@ InputBinding BindInput(const proto::BlockRecord& block, const ReplicaNodes& hold
     }
   }
   return binding;
+}
+
+// Returns price x bytes of the flows of `plan`, for each byte of its outputs.
+double ComputeCostPerByte(const Plan& plan, const PlanningContext& context) {
+  double cost = 0;
+  for (const Flow& flow : ListFlows(plan)) {
+    context.topology->VisitPath(flow.source, flow.destination, [&](LinkId link) {
+      cost += context.prices[link] * static_cast<double>(flow.bytes);
+    });
+  }
+  double bytes = 0;
+  for (const PlanOutput& output : plan.outputs) bytes += static_cast<double>(output.length);
+  return cost / bytes;
 }
 
 // Returns the trailer for a new copy of `piece`, which is empty unless it is a parity.
@@ -193,6 +209,27 @@ std::optional<RepairStep> StepChooser::MoveCopy(NodeId source, NodeId destinatio
   return *std::move(step);
 }
 
+std::optional<RepairStep> StepChooser::AddHotReplicas(uint8_t piece_index) const {
+  if (!group_.stripe || group_.stripe->compacting() ||
+      GetLossMargin(group_, topology_) < kParityPieceCount) {
+    return std::nullopt;
+  }
+  const proto::BlockRecord& piece = group_.blocks[piece_index];
+  // Reclaim is about to remove any other spare.
+  if (!LacksHotReplicas(piece) || piece.copies_size() != 1 + CountHotReplicas(piece)) {
+    return std::nullopt;
+  }
+  std::vector<NodeId> holders;
+  for (const proto::BlockCopy& copy : piece.copies()) holders.push_back(copy.node_id());
+  absl::StatusOr<RepairStep> step = AddReplicas(piece, std::move(holders));
+  if (!step.ok()) return std::nullopt;
+  proto::BlockRepair& repair = *step->commit.mutable_repairs(0);
+  repair.set_add_as_spares(true);
+  repair.set_are_spares_hot(true);
+  repair.clear_replaced();
+  return *std::move(step);
+}
+
 bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
                               NodeId destination) const {
   std::vector<NodeId> peers;
@@ -213,6 +250,17 @@ bool StepChooser::KeepsSpread(const proto::BlockRecord& block, NodeId source,
     StripeLayout layout(topology_);
     for (const StripePiece& piece : GetStripePieces({&index, 1})) {
       if (piece.node != kNoNode) layout.AddPiece(topology_.rack_of(piece.node));
+    }
+    if (IsSlowRack(topology_, rack) && !IsSlowRack(topology_, source_rack)) {
+      // Customers do not read a parity, and the slow uplink could take no more pieces of both
+      // kinds.
+      const int max_slow_count =
+          RoundPieceCount(ComputeSlowPieceLimit(topology_), RawId::FromBytes(group_.id())->low);
+      if (!IsParity(block) || layout.CountSlowPieces() >= max_slow_count) return false;
+      if (layout.CountSlowPieces() > 0) {
+        return layout.CountPieces(rack) < kPreferredPiecesPerRack &&
+               FitsInStripe(index, destination, context_.planning.max_pieces_per_rack);
+      }
     }
     return layout.IsAsGoodAs(rack, source_rack) &&
            FitsInStripe(index, destination, context_.planning.max_pieces_per_rack);
@@ -235,6 +283,7 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
     } else if (AreSourcesSuspect(group_.blocks[index])) {
       suspect_indexes.push_back(index);
     } else if (step = MovePiece(index); step.ok()) {
+      if (auto decode = FindCheaperDecode(*step, missing_indexes)) return decode;
       return step;
     }
   }
@@ -263,6 +312,22 @@ StepChooser::Choice StepChooser::RepairStripe(const std::vector<uint8_t>& missin
     if (auto drop = DropLeavingSpares()) return drop;
   }
   return UseDamagedCopies(unreadable_indexes, step.status());
+}
+
+// A link's price grows with its queue, so a draining rack sends as much as its uplink can carry in
+// the time that the other racks need to decode the rest. See journal/drain-by-decoding.md.
+std::optional<RepairStep> StepChooser::FindCheaperDecode(
+    const RepairStep& copy, std::vector<uint8_t> missing_indexes) const {
+  if (!topology_.node_state(copy.plan.steps.front().node).draining) return std::nullopt;
+  std::ranges::partition(missing_indexes,
+                         [&](uint8_t index) { return !HasReadableCopy(group_.blocks[index]); });
+  missing_indexes.resize(std::min<size_t>(missing_indexes.size(), kParityPieceCount));
+  absl::StatusOr<RepairStep> decode = DecodePieces(missing_indexes);
+  if (!decode.ok() || ComputeCostPerByte(decode->plan, context_.planning) >=
+                          ComputeCostPerByte(copy.plan, context_.planning)) {
+    return std::nullopt;
+  }
+  return *std::move(decode);
 }
 
 std::optional<RepairStep> StepChooser::AvoidFailingSource(const RepairStep& transfer) const {
@@ -582,7 +647,8 @@ StepChooser::Copies StepChooser::ListObsoleteCopies(const proto::BlockRecord& bl
       CountMaxNodesInRack(topology_, holders) > context_.placer->replicas_per_rack();
   Copies copies;
   for (const proto::BlockCopy& copy : block.copies()) {
-    if (copy.state() == proto::COPY_SPARE || IsRetained(copy)) continue;
+    const bool is_leaving_hot = copy.is_hot() && IsLeavingSpare(copy);
+    if ((copy.state() == proto::COPY_SPARE && !is_leaving_hot) || IsRetained(copy)) continue;
     const bool is_better_placed =
         is_misplaced && copy.state() == proto::COPY_LIVE &&
         !topology_.node_state(copy.node_id()).draining && !IsReadable(copy, topology_) &&

@@ -22,6 +22,9 @@ class StepChooser {
   // not intact or would then be placed worse.
   std::optional<RepairStep> MoveCopy(NodeId source, NodeId destination) const;
 
+  // Returns the step that adds the hot replicas that a piece lacks, unless the stripe needs repair.
+  std::optional<RepairStep> AddHotReplicas(uint8_t piece_index) const;
+
  private:
   using Copies = std::vector<const proto::BlockCopy*>;
 
@@ -32,7 +35,7 @@ class StepChooser {
   bool IsRetained(const proto::BlockCopy& copy) const;
   // True if `meta` counts the copy toward those that allow a deletion.
   bool IsCopyAvailable(const proto::BlockCopy& copy) const;
-  // The damaged copies and the live ones that are not retained, in the order of replacement. While
+  // The damaged copies, and the live or hot ones that leave, in the order of replacement. While
   // the retained copies and those on `new_nodes` are misplaced, a lost node's copy in another rack
   // is not obsolete: if the node returns, it is the one to keep.
   Copies ListObsoleteCopies(const proto::BlockRecord& block,
@@ -84,6 +87,10 @@ class StepChooser {
   std::optional<RepairStep> DropObsoleteCopies() const;
   absl::StatusOr<RepairStep> AddReplicas(const proto::BlockRecord& block,
                                          std::vector<NodeId> holders) const;
+  // Returns a decode of up to four of `missing_indexes`, if the piece of `copy` is on a draining
+  // node and the decode costs less for each byte at the links' current prices.
+  std::optional<RepairStep> FindCheaperDecode(const RepairStep& copy,
+                                              std::vector<uint8_t> missing_indexes) const;
   absl::StatusOr<RepairStep> MovePiece(uint8_t piece_index) const;
   absl::StatusOr<RepairStep> CopyBlock(const proto::BlockRecord& block,
                                        std::span<const NodeId> destinations) const;

@@ -1,6 +1,9 @@
 // The repair transactions, with hand-written commits and with those of the step chooser.
 
+#include "repair/step_chooser.h"
+
 #include "metadata/block_copies.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/metadata_test_support.h"
 #include "pricing/link_prices.h"
 #include "repair/repair_step.h"
@@ -57,6 +60,28 @@ class RepairTest : public MetadataTest {
       RunStep(id, *step);
     }
     return kinds;
+  }
+
+  // Returns whether there was a step.
+  bool AddHotReplicas(const std::string& stripe_id, uint8_t piece_index) {
+    const ReplicaPlacer placer(topology_, {});
+    const LinkPrices prices = ComputeIdlePrices(topology_, topology_.GetLinkCaps());
+    const RepairContext context{.planning = {.topology = &topology_, .prices = prices},
+                                .placer = &placer,
+                                .generate_id = [this] { return *RawId::FromBytes(MakeId()); }};
+    const ProtectionGroup group = *FindGroup(stripe_id);
+    const auto step = StepChooser(group, context).AddHotReplicas(piece_index);
+    if (step) RunStep(stripe_id, *step);
+    return step.has_value();
+  }
+
+  proto::ReclaimSparesResponse DropHotReplicas(const proto::BlockRecord& block,
+                                               int64_t last_read_before_unix_ms = 0) {
+    proto::DropHotReplicasRequest request;
+    request.set_epoch(kEpoch);
+    request.add_block_ids(block.block_id());
+    request.set_last_read_before_unix_ms(last_read_before_unix_ms);
+    return Call(request);
   }
 
   bool IsReadByLastPlan(NodeId node) const {
@@ -416,6 +441,70 @@ TEST_F(RepairTest, ADrainingNodeIsCopiedFromAndADamagedSpareIsDropped) {
   ReportBadCopy(4, GetPiece(stripe_id, 0).copies(1).copy_id());
   topology_.SetNodeState(20, {.draining = true});
   EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy, Kind::kDrop));
+}
+
+TEST_F(RepairTest, ASlowDrainingRackIsDecodedWithoutItsUplink) {
+  const std::string stripe_id = CommitStripe();
+  topology_.LimitUplinkRate(0, 1e6);
+  for (const NodeId node : topology_.nodes_in_rack(0))
+    topology_.SetNodeState(node, {.draining = true});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kDecode));
+  EXPECT_EQ(last_plan_.outputs.size(), 4);
+  for (const NodeId node : topology_.nodes_in_rack(0)) EXPECT_FALSE(IsReadByLastPlan(node));
+}
+
+TEST_F(RepairTest, ASlowDrainingRackIsCopiedIfADecodeLacksSources) {
+  const std::string stripe_id = CommitStripe();
+  topology_.LimitUplinkRate(5, 1e6);
+  topology_.SetNodeState(20, {.draining = true});
+  for (NodeId node = 0; node < 4; ++node) topology_.SetNodeState(node, {.alive = false});
+  EXPECT_THAT(*RunSteps(stripe_id), ElementsAre(Kind::kCopy));
+}
+
+TEST_F(RepairTest, HotReplicasStayUntilTheirBlockIsCold) {
+  const std::string stripe_id = CommitStripe();
+  ASSERT_TRUE(AddHotReplicas(stripe_id, 3));
+  EXPECT_FALSE(AddHotReplicas(stripe_id, 3));
+  EXPECT_FALSE(LookUp("3").archived());
+  EXPECT_EQ(GetSpace().hot_copy_bytes(), 2 * GetPiece(stripe_id, 3).length());
+  EXPECT_EQ(GetSpace().spare_copy_count(), 0);
+  EXPECT_EQ(Call(proto::ListSpareStripesRequest()).stripe_ids_size(), 0);
+  const proto::BlockRecord block = Call(proto::ListHotBlocksRequest()).blocks(0);
+
+  AdvanceTime(1h);
+  proto::ReportReadsRequest report;
+  report.add_reads()->set_block_id(block.block_id());
+  Call(report);
+  EXPECT_EQ(DropHotReplicas(block, environment_.now_unix_ms - 1).tombstones_size(), 0);
+  AdvanceTime(1h);
+  EXPECT_EQ(DropHotReplicas(block, environment_.now_unix_ms - 1).tombstones_size(), 2);
+  EXPECT_TRUE(LookUp("3").archived());
+  EXPECT_EQ(Call(proto::ListHotBlocksRequest()).blocks_size(), 0);
+}
+
+TEST_F(RepairTest, HotReplicasOfADegradedStripeStayAsSpares) {
+  const std::string stripe_id = CommitStripe();
+  ASSERT_TRUE(AddHotReplicas(stripe_id, 3));
+  LoseNodes({GetPiece(stripe_id, 3).copies(0).node_id()});
+  EXPECT_FALSE(AddHotReplicas(stripe_id, 4));
+  EXPECT_EQ(DropHotReplicas(GetPiece(stripe_id, 3)).tombstones_size(), 0);
+  EXPECT_EQ(GetSpace().spare_copy_count(), 2);
+  ASSERT_TRUE(RunSteps(stripe_id).ok());
+  EXPECT_THAT(last_plan_.kind, testing::Ne(PlanKind::kDecode));
+}
+
+TEST_F(RepairTest, HotReplicasEndWithTheirObjectOrTheirNode) {
+  const std::string stripe_id = CommitStripe();
+  ASSERT_TRUE(AddHotReplicas(stripe_id, 3));
+  const NodeId node = GetPiece(stripe_id, 3).copies(1).node_id();
+  topology_.SetNodeState(node, {.draining = true});
+  EXPECT_THAT(*RunSteps(stripe_id), testing::Contains(Kind::kDrop));
+  EXPECT_EQ(CountHotReplicas(GetPiece(stripe_id, 3)), 1);
+  ASSERT_TRUE(AddHotReplicas(stripe_id, 3));
+  EXPECT_EQ(GetSpace().hot_copy_count(), 2);
+  DeleteObject("3");
+  EXPECT_EQ(GetSpace().hot_copy_count(), 0);
+  EXPECT_THAT(Call(proto::ListSpareStripesRequest()).stripe_ids(), ElementsAre(stripe_id));
 }
 
 TEST_F(RepairTest, CompactionCountsNoCopyInMaintenance) {

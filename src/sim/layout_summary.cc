@@ -29,13 +29,11 @@ void LayoutSummary::AddPlan(const Plan& plan, const Topology& topology) {
   ++stripe_count_;
   rack_count_ += layout.racks().size();
   scattered_piece_count_ += layout.CountScatteredPieces();
+  slow_rack_piece_count_ += layout.CountSlowPieces();
   slowed_block_count_ += CountSlowedBlocks(plan, topology);
   if (layout.GetMaxPieceCount() > kPreferredPiecesPerRack) ++no_margin_stripe_count_;
   std::vector<int> shape;
-  for (const auto& [rack, piece_count] : layout.racks()) {
-    shape.push_back(piece_count);
-    if (IsSlowRack(topology, rack)) slow_rack_piece_count_ += piece_count;
-  }
+  for (const auto& [rack, piece_count] : layout.racks()) shape.push_back(piece_count);
   std::ranges::sort(shape, std::greater());
   ++shape_counts_[shape];
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <numeric>
 #include <optional>
 #include <tuple>
@@ -29,6 +30,11 @@ constexpr std::array kPairLengthRatios = {1.1, 1.2};
 // What two core racks keep of a stripe in the layout 3+3+3+3+2.
 constexpr size_t kUnpairedBlockCount = 4;
 
+// If a stripe with two fast cores cannot keep all blocks that have a slow replica, it gets this
+// many fewer than it has slots for. The others form stripes with a slow second core.
+constexpr double kFreeCoreSlotCount = 2;
+constexpr double kMaxSlowBlockCount = 3;
+
 constexpr size_t DivideRoundingUp(size_t count, size_t divisor) {
   return (count + divisor - 1) / divisor;
 }
@@ -50,14 +56,29 @@ class PartnerAssignment {
         is_finished_(input.topology().rack_count()),
         unpaired_blocks_(input.topology().rack_count()),
         is_grouped_(is_grouped) {
+    double block_count = 0;
+    double core_bound_count = 0;
     for (const BlockIndex index : band) {
       const BlockRacks racks = input.GetRacks(index);
       if (!input.AllowsTwoCores(racks, source)) continue;
+      const auto is_slower = [&](RackId rack) { return IsSlowerForReads(input, rack, source); };
+      ++block_count;
+      if (std::ranges::any_of(racks, is_slower)) ++core_bound_count;
       std::array<RackId, 2> partners{};
       std::ranges::remove_copy(racks, partners.begin(), source);
       partner_blocks_[partners[0]].push_back({.index = index, .other_partner = partners[1]});
       partner_blocks_[partners[1]].push_back({.index = index, .other_partner = partners[0]});
     }
+    const auto slot_count =
+        static_cast<double>(CountCoreSlots(input, {.source = source, .partner = source}));
+    if (kStripeBlockCount * core_bound_count <= slot_count * block_count) return;
+    // The first slow piece replaces the one that a slow second core would have.
+    const double slow_count =
+        std::clamp(input.options().slow_piece_count - 1, 0.0, kMaxSlowBlockCount);
+    const double kept_fraction =
+        (std::max(slot_count - kFreeCoreSlotCount, 0.0) + slow_count) / kStripeBlockCount;
+    slow_core_fraction_ =
+        std::max(1 - (kept_fraction * block_count / core_bound_count), 0.0) / (1 - kept_fraction);
   }
 
   void BuildStripes(std::vector<StripeGroup>& stripes) {
@@ -161,10 +182,14 @@ class PartnerAssignment {
     const size_t required_count = ungrouped.required.size();
     const size_t filler_count = ungrouped.fillers.size();
     // Enough stripes to keep every core-bound block in a core rack, if the fillers suffice.
-    const size_t desired_count =
+    size_t desired_count =
         std::max(DivideRoundingUp(required_count, kStripeBlockCount),
                  std::min(DivideRoundingUp(ungrouped.core_bound_count, slot_count),
                           DivideRoundingUp(required_count + filler_count, kStripeBlockCount)));
+    if (IsSlowerForReads(input_, cores.partner, cores.source)) {
+      const double share = slow_core_fraction_ * static_cast<double>(required_count + filler_count);
+      desired_count = std::max<size_t>(desired_count, std::lround(share / kStripeBlockCount));
+    }
     const size_t stripe_count =
         std::min(desired_count,
                  (required_count + filler_count + ungrouped.optional.size()) / kStripeBlockCount);
@@ -186,6 +211,8 @@ class PartnerAssignment {
 
   const LocalityInput& input_;
   RackId source_;
+  // Of the blocks with a slow replica, those whose stripe should have a slow second core.
+  double slow_core_fraction_ = 0;
   std::vector<std::vector<PartnerBlock>> partner_blocks_;  // By RackId.
   std::vector<bool> is_finished_;                          // By RackId.
   // By the other partner. Scratch space of MovePairsToFront().

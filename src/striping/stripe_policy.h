@@ -33,6 +33,8 @@ struct StripingOptions {
   bool link_aware = true;
   // kLocality: whether the planner can recombine stripes.
   bool recombines = true;
+  // The mean number of a stripe's pieces that should stay in slow racks.
+  double slow_piece_count = 0;
 };
 
 // Every block is in exactly one stripe or is skipped, except that kList omits unlisted blocks.

@@ -62,6 +62,7 @@ absl::StatusOr<RackId> Topology::AddRack(RackSpec spec) {
   AddLink(GetUplinkIn(rack), spec.uplink_rate, spec.link_share);
   rack_ids_.emplace(spec.name, rack);
   rack_nodes_.emplace_back();
+  rack_spaces_.emplace_back();
   racks_.push_back(std::move(spec));
   return rack;
 }
@@ -94,6 +95,23 @@ absl::StatusOr<NodeId> Topology::AddNode(NodeSpec spec) {
   rack_nodes_[spec.rack].push_back(node);
   nodes_.push_back(std::move(spec));
   return node;
+}
+
+void Topology::SetNodeState(NodeId node, const NodeState& state) {
+  CountSpace(node, -1);
+  node_states_[node] = state;
+  CountSpace(node, 1);
+}
+
+void Topology::CountSpace(NodeId node, double sign) {
+  const NodeState& state = node_states_[node];
+  if (!state.alive || state.draining || state.capacity_bytes == kUnlimitedBytes) return;
+  max_capacity_bytes_ = std::max(max_capacity_bytes_, state.capacity_bytes);
+  for (SpaceTotal* space : {&rack_spaces_[rack_of(node)], &total_space_}) {
+    space->capacity_bytes += sign * static_cast<double>(state.capacity_bytes);
+    space->free_bytes +=
+        sign * static_cast<double>(std::min(state.free_bytes, state.capacity_bytes));
+  }
 }
 
 void Topology::AddLink(LinkId link, double rate, double share) {

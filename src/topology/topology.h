@@ -102,6 +102,14 @@ struct NodeState {
   DiskMask slow_disks;  // Archival reads them only for blocks that have no other replica.
 };
 
+// The sum over some nodes that are alive, are not draining and have reported a capacity.
+struct SpaceTotal {
+  double capacity_bytes = 0;
+  double free_bytes = 0;
+
+  double GetUsage() const { return capacity_bytes > 0 ? 1 - (free_bytes / capacity_bytes) : 0; }
+};
+
 // The racks, nodes and links of a cluster. A copyable value; not thread-safe.
 class Topology {
  public:
@@ -110,7 +118,7 @@ class Topology {
   absl::StatusOr<RackId> AddRack(RackSpec spec);
   absl::StatusOr<NodeId> AddNode(NodeSpec spec);
 
-  void SetNodeState(NodeId node, const NodeState& state) { node_states_[node] = state; }
+  void SetNodeState(NodeId node, const NodeState& state);
 
   // `disks.rate` must be above zero.
   void SetNodeDisks(NodeId node, const NodeDisks& disks);
@@ -133,6 +141,11 @@ class Topology {
   const NodeState& node_state(NodeId node) const { return node_states_[node]; }
   RackId rack_of(NodeId node) const { return node_racks_[node]; }
   const std::vector<NodeId>& nodes_in_rack(RackId rack) const { return rack_nodes_[rack]; }
+
+  const SpaceTotal& rack_space(RackId rack) const { return rack_spaces_[rack]; }
+  const SpaceTotal& total_space() const { return total_space_; }
+  // The largest capacity that any node has reported so far, or 0.
+  uint64_t max_capacity_bytes() const { return max_capacity_bytes_; }
 
   // Returns InvalidArgument unless `node` is a node of this topology or kNoNode.
   absl::Status CheckNode(NodeId node) const;
@@ -203,12 +216,17 @@ class Topology {
   void AddLink(LinkId link, double rate, double share);
   void SetLinkRate(LinkId link, double rate);
   void ApplyShare(LinkId link, double share);
+  // Adds the node to the sums of space (sign = 1) or removes it from them (sign = -1).
+  void CountSpace(NodeId node, double sign);
 
   std::vector<RackSpec> racks_;
   std::vector<NodeSpec> nodes_;
   std::vector<NodeState> node_states_;
   std::vector<RackId> node_racks_;  // A compact copy of NodeSpec::rack for the planner's loops.
   std::vector<std::vector<NodeId>> rack_nodes_;
+  std::vector<SpaceTotal> rack_spaces_;
+  SpaceTotal total_space_;
+  uint64_t max_capacity_bytes_ = 0;
   std::unordered_map<std::string, RackId> rack_ids_;
   std::unordered_map<std::string, NodeId> node_ids_;
   std::vector<LinkId> links_;

@@ -57,6 +57,7 @@ RUNS = {
         r'.*"stripes_without_margin": [1-9]'
     ),
     "repair_speed.py --blocks 300 --block-kib 4": "drain of pieces",
+    "slow_racks.py retire --blocks 100 --racks 6 --block-kib 4": '"rebuild": {"mib"',
     "store_benchmark --directory . --seconds 0.02": "cached read",
 }
 # These are run by a script of RUNS, or by a test of their own.

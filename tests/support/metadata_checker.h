@@ -35,9 +35,9 @@ class ConsistencyChecker {
     for (const auto& copy : state_.List<proto::CopyRecord>(MakeKey(Table::kCopy))) CheckCopy(copy);
     Expect(owned_ranges_.empty(), "an object refers to a block that is absent or deleted");
     Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
-    for (const Table table :
-         {Table::kUnarchived, Table::kDamaged, Table::kTombstone, Table::kSparseStripe,
-          Table::kSparseBlock, Table::kTailBlock, Table::kForward, Table::kHoles}) {
+    for (const Table table : {Table::kUnarchived, Table::kDamaged, Table::kTombstone,
+                              Table::kSparseStripe, Table::kSparseBlock, Table::kTailBlock,
+                              Table::kForward, Table::kHoles, Table::kHotBlock}) {
       const std::string prefix = MakeKey(table);
       const auto keys = state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX);
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
@@ -187,7 +187,14 @@ class ConsistencyChecker {
     for (const proto::BlockCopy& copy : block.copies()) {
       unindexed_copies_[{copy.node_id(), copy.copy_id()}] = {block.block_id(), copy.state()};
       if (!copy.job_id().empty()) ++unreclaimed_counts_[copy.job_id()];
-      if (copy.state() == proto::COPY_SPARE) {
+      if (copy.is_hot()) {
+        Expect(copy.state() == proto::COPY_SPARE && !block.deleted(), "a hot replica is unused");
+        ExpectKey(Table::kHotBlock, block.block_id());
+        Count("hot_copy_count", 1);
+        Count("hot_copy_bytes", block.length());
+      } else if (copy.state() == proto::COPY_SPARE) {
+        Count("spare_copy_count", 1);
+        Count("spare_copy_bytes", block.length());
         Expect(state_.Contains(MakeKey(Table::kSpareStripe, block.stripe_id())),
                "a spare is not in the reclaim queue");
       }
@@ -258,10 +265,7 @@ class ConsistencyChecker {
     if (copy.state() == proto::COPY_LIVE) {
       const auto block = state_.FindBlock(copy.block_id());
       Count("live_copy_bytes", block && block->is_open() ? block->length() : copy.length());
-    } else if (copy.state() == proto::COPY_SPARE) {
-      Count("spare_copy_count", 1);
-      Count("spare_copy_bytes", copy.length());
-    } else {
+    } else if (copy.state() != proto::COPY_SPARE) {
       Count("damaged_copy_count", 1);
       ExpectKey(Table::kDamaged, copy.block_id());
     }

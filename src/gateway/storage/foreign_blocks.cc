@@ -2,7 +2,7 @@
 
 #include <absl/hash/hash.h>
 
-#include "metadata/block_copies.h"
+#include "metadata/hot_replicas.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::gateway {
@@ -83,11 +83,11 @@ Task<absl::Status> ForeignBlockResolver::CompleteLookup(const proto::LookupObjec
   const proto::Extent& first =
       response.has_page() ? response.page().first_extent() : response.object().extents(0);
   if (!response.blocks().empty() && GetOriginalId(response.blocks(0)) == first.block_id()) {
-    response.set_archived(IsStriped(response.blocks(0)));
+    response.set_archived(IsArchivedAndCold(response.blocks(0)));
     co_return absl::OkStatus();
   }
   CO_ASSIGN_OR_RETURN(const Block block, co_await FindBlock(first, requested != nullptr));
-  response.set_archived(block && IsStriped(*block));
+  response.set_archived(block && IsArchivedAndCold(*block));
   co_return absl::OkStatus();
 }
 

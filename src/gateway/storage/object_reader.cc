@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/block_copies.h"
 #include "packing/block_origin.h"
 #include "packing/object_page.h"
 
@@ -14,7 +15,7 @@ ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& 
     : backend_(backend),
       first_page_(lookup),
       bucket_(std::move(bucket)),
-      is_cached_(lookup.archived() &&
+      is_cached_((lookup.archived() || std::ranges::any_of(lookup.blocks(), IsStriped)) &&
                  backend.slice_cache().CountRequest(lookup.object().key(), Clock::now())),
       speculative_read_(speculative_read),
       window_(backend.transfer_budget()),
