@@ -3,7 +3,7 @@
 install(TARGETS stripeline DESTINATION bin)
 install(PROGRAMS tools/deploy.py DESTINATION bin RENAME stripeline-deploy)
 install(FILES README.md packaging/topology.example.toml packaging/alerts.yml
-  packaging/grafana-dashboard.json
+  packaging/grafana-dashboard.json packaging/nginx.example.conf
   DESTINATION share/doc/stripeline)
 install(DIRECTORY docs DESTINATION share/doc/stripeline)
 

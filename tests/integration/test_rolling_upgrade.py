@@ -11,6 +11,7 @@ from support.audit.load import repeat_in_background, send_for_each_key
 from support.cluster import Cluster, wait_until
 from support.monitoring import wait_for_writer
 from support.old_release import run_old_binary
+from support.s3 import expect_error
 
 CLIENT_COUNT = 4
 # Time under load with each mix of versions.
@@ -48,6 +49,16 @@ def upgrade_nodes(cluster: Cluster) -> None:
 
 def get_cluster_version(cluster: Cluster) -> int:
     return cluster.run_json("status")["cluster_version"]
+
+
+def check_access_features_wait(cluster: Cluster, s3: Any) -> None:
+    """An old gateway would take a restricted key for a full one."""
+    refusal = cluster.run("key", "create", "--allow", "put", check=False)
+    assert refusal.returncode != 0 and "in every process" in refusal.stderr
+    with expect_error("NotImplemented"):
+        s3.put_object(Bucket=BUCKET, Key="public", ACL="public-read")
+    with expect_error("NotImplemented"):
+        s3.put_object_acl(Bucket=BUCKET, Key="public", ACL="private")
 
 
 def check_old_processes_are_refused(cluster: Cluster) -> None:
@@ -92,6 +103,7 @@ def test_cluster_serves_throughout(create_cluster: Callable[..., Cluster]) -> No
         others = [gateway for other, gateway in gateways.items() if other != name]
         with repeat_in_background([*create_load(others, name), job]):
             restart_processes(cluster, name)
+        check_access_features_wait(cluster, gateways[name])
     with repeat_in_background([*create_load(list(gateways.values()), "nodes"), job]):
         upgrade_nodes(cluster)
     with repeat_in_background(create_load(list(gateways.values()), "archivers")):

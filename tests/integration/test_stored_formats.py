@@ -19,6 +19,7 @@ import pytest
 from support import archival
 from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
+from support.delivery import get_usage
 from support.disks import restart_and_reconcile
 from support.metalog_cluster import VOTERS, MetalogCluster
 from support.monitoring import list_names
@@ -139,6 +140,9 @@ def test_released_cluster_opens_whole(cluster: Cluster, s3) -> None:
     verify_objects(s3, "fixture", EXPECTED)
     assert s3.head_object(Bucket="fixture", Key="cold/0")["Metadata"] == METADATA
     cluster.run("fsck")
+    wait_until(lambda: get_usage(cluster, "fixture")["complete"], "the count of the objects")
+    usage = get_usage(cluster, "fixture")
+    assert (usage["objects"], usage["bytes"]) == (len(EXPECTED), sum(map(len, EXPECTED.values())))
 
     upload = {"Bucket": "fixture", "Key": "unfinished"}
     upload["UploadId"] = s3.list_multipart_uploads(Bucket="fixture")["Uploads"][0]["UploadId"]
