@@ -3,6 +3,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -41,7 +42,7 @@ void CheckRequest(absl::string_view input) {
   }
   const absl::Time now = absl::UnixEpoch();
   CheckHeaders(request.headers, now);
-  absl::StatusOr<Target> target = ParseTarget(request.target);
+  absl::StatusOr<Target> target = ParseRequestTarget(request, std::array{std::string("s3.test")});
   if (!target.ok()) return;
   STRIPELINE_CHECK(ParseTarget(EncodeUriPath(target->path))->key == target->key);
   const auto find_secret = [](absl::string_view) { return absl::StatusOr<std::string>("secret"); };

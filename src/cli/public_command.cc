@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "client/meta_client.h"
 #include "metadata/public_access.h"
+#include "net/async.h"
 
 namespace stripeline {
 namespace {
@@ -51,12 +52,12 @@ Task<absl::Status> BlockPublicAccess(ClientContext& context, std::string bucket)
                       co_await meta.Call(metadata::MakeFullBlockRequest(bucket)));
   if (response.outcome() != proto::OBJECT_OK)
     co_return absl::NotFoundError("no such bucket: " + bucket);
+  co_await Sleep(metadata::kMaxCachedGrantAge);
   if (context.is_json) {
     PrintJson({{"bucket", bucket}, {"blocked", true}});
   } else {
-    absl::PrintF(
-        "Anonymous reads of %s end within 3 s. S3's DeletePublicAccessBlock undoes this.\n",
-        bucket);
+    absl::PrintF("Anonymous reads of %s have ended. S3's DeletePublicAccessBlock undoes this.\n",
+                 bucket);
   }
   co_return absl::OkStatus();
 }

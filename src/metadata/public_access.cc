@@ -1,5 +1,7 @@
 #include "metadata/public_access.h"
 
+#include <absl/algorithm/container.h>
+
 #include "metadata/bucket_settings.h"
 
 namespace stripeline::metadata {
@@ -15,6 +17,14 @@ PublicAccess GetPublicAccess(const proto::BucketRecord& bucket) {
         FindBucketSetting<proto::PublicObjectMarker>(bucket).has_value();
   }
   return access;
+}
+
+bool IsWithdrawal(const PublicAccess& before, const PublicAccess& after) {
+  const auto is_kept = [&](const std::string& pattern) {
+    return absl::c_linear_search(after.policy.key_patterns(), pattern);
+  };
+  return (before.may_have_public_objects && !after.may_have_public_objects) ||
+         !absl::c_all_of(before.policy.key_patterns(), is_kept);
 }
 
 proto::PutBucketSettingRequest MakeFullBlockRequest(const std::string& bucket) {

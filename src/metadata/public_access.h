@@ -2,10 +2,14 @@
 
 #include <string>
 
+#include "base/clock.h"
 #include "proto/buckets.pb.h"
 #include "proto/public_access.pb.h"
 
 namespace stripeline::metadata {
+
+// A gateway never uses an access key or a bucket's settings that it requested longer ago.
+inline constexpr Duration kMaxCachedGrantAge = 3s;
 
 // What the settings of a bucket permit anonymous clients, after its block is applied.
 struct PublicAccess {
@@ -16,6 +20,9 @@ struct PublicAccess {
 };
 
 PublicAccess GetPublicAccess(const proto::BucketRecord& bucket);
+
+// Returns whether an anonymous read that `before` permits may be refused under `after`.
+bool IsWithdrawal(const PublicAccess& before, const PublicAccess& after);
 
 // Returns the request that blocks every kind of public access to `bucket`.
 proto::PutBucketSettingRequest MakeFullBlockRequest(const std::string& bucket);

@@ -17,13 +17,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from support.archival import run_job
+from support.archival import BLOCK_SIZE, run_job, upload_blocks
 from support.cluster import DEFAULT_TIMEOUT_S, REPOSITORY_DIRECTORY, Cluster, wait_until
-from support.delivery import create_policy, format_request, read_access_log
+from support.delivery import create_policy, format_request
 from support.monitoring import get_address
 from support.raw_http import NO_RESPONSE, Response, send_to_address
+from support.storage import list_blocks
 
 BUCKET = "media"
+VIDEO_PATH = f"/{BUCKET}/public/video.webm"
 NGINX_PORT = 6080
 VIDEO_WIDTH, VIDEO_HEIGHT, VIDEO_SECONDS = 640, 360, 60
 SEEK_S = 50
@@ -58,8 +60,10 @@ def run_process_group(command: list[str], log_path: Path) -> Iterator[None]:
         process.wait()
 
 
-def fetch_through_nginx(cluster: Cluster, target: str) -> Response:
-    request = format_request("GET", target)
+def fetch_through_nginx(
+    cluster: Cluster, target: str, headers: dict[str, str] | None = None
+) -> Response:
+    request = format_request("GET", target, headers)
     return send_to_address((cluster.host, NGINX_PORT), request, DEFAULT_TIMEOUT_S)
 
 
@@ -165,14 +169,15 @@ def describe_routes(cluster: Cluster) -> dict[str, Any]:
 
 
 def test_page_uploads_shows_and_seeks(create_cluster, tmp_path: Path) -> None:
-    settings = '[gateway]\naccess_log_directory = "access"'
-    cluster = create_cluster(rack_count=5, nodes_per_rack=3, settings=settings)
+    settings = '[cluster]\nmax_block_size = "256KiB"'
+    cluster = create_cluster(rack_count=5, nodes_per_rack=4, pack_objects=False, settings=settings)
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     video = encode_video(tmp_path / "video.webm")
     s3.put_object(Bucket=BUCKET, Key="public/video.webm", Body=video, ContentType="video/webm")
+    upload_blocks(cluster, [BLOCK_SIZE] * (-len(list_blocks(cluster)) % 10), BUCKET)
     run_job(cluster)
-    assert s3.head_object(Bucket=BUCKET, Key="public/video.webm")["StorageClass"] == "STANDARD_IA"
+    assert all(block.get("stripe") for block in list_blocks(cluster))
     s3.put_object(Bucket=BUCKET, Key="private", Body=b"secret")
     s3.put_object(Bucket=BUCKET, Key="public/empty", Body=b"")
     s3.put_bucket_policy(Bucket=BUCKET, Policy=create_policy(BUCKET, "public/*"))
@@ -188,7 +193,11 @@ def test_page_uploads_shows_and_seeks(create_cluster, tmp_path: Path) -> None:
         server.routes = describe_routes(cluster)
         results = run_page(cluster, server, tmp_path)
 
-        assert fetch_through_nginx(cluster, f"/{BUCKET}/public/video.webm").body == video
+        first, second = (fetch_through_nginx(cluster, VIDEO_PATH) for _ in range(2))
+        assert first.body == second.body == video
+        assert first.headers["x-amz-request-id"] == second.headers["x-amz-request-id"]
+        tail = fetch_through_nginx(cluster, VIDEO_PATH, {"Range": "bytes=5000000-"})
+        assert (tail.status_code, tail.body) == (206, video[5_000_000:])
         assert fetch_through_nginx(cluster, f"/{BUCKET}/public/empty").status_code == 200
         signed = s3.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": "private"})
         refusal = fetch_through_nginx(cluster, f"/{BUCKET}/private?{signed.partition('?')[2]}")
@@ -207,13 +216,3 @@ def test_page_uploads_shows_and_seeks(create_cluster, tmp_path: Path) -> None:
             "private_status": 403,
             "photo_pixel": color,
         }
-
-    def list_video_ranges(is_from_nginx: bool) -> list[str]:
-        return [
-            line["range"]
-            for line in read_access_log(cluster)
-            if line["key"] == "public/video.webm" and bool(line["forwarded_for"]) == is_from_nginx
-        ]
-
-    wait_until(lambda: set(list_video_ranges(False)) - {"", "bytes=0-"}, "a range within the video")
-    assert "bytes=1048576-2097151" in list_video_ranges(is_from_nginx=True)

@@ -1,6 +1,7 @@
 """Key permissions, anonymous reads, CORS, form uploads, virtual hosts and usage.
 
-The cluster has two metadata groups and two gateways. Clients with a key use gateway0.
+The cluster has two metadata groups and two gateways. Clients with a key use the one named "first",
+and anonymous ones by default the other.
 """
 
 import os
@@ -25,6 +26,7 @@ from support.delivery import (
 from support.meta_groups import generate_keys
 from support.metalog_cluster import VOTERS
 from support.monitoring import find_metric, get_address, list_names
+from support.raw_http import Response
 from support.restore import confirm_policy, force_recovery
 from support.s3 import MIB, create_bucket, expect_error, read_object
 
@@ -39,7 +41,7 @@ CORS_RULE = {
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
     cluster: Cluster = create_module_cluster(start=False)
-    gateway = f'[[gateways]]\nname = "gateway1"\nhost = "{cluster.host}"\nport = 6900\n'
+    gateway = f'[[gateways]]\nname = "first"\nhost = "{cluster.host}"\nport = 6900\n'
     cluster.initialize(
         rack_count=3, nodes_per_rack=1, meta_group_count=2, settings=gateway + SETTINGS
     )
@@ -51,8 +53,8 @@ def create_client(cluster: Cluster, permissions: str) -> Any:
     return cluster.create_s3_client(key=cluster.run_json("key", "create", "--allow", permissions))
 
 
-def get_status(cluster: Cluster, target: str, gateway: str = "gateway0") -> int:
-    return send_unsigned(cluster, target, gateway=gateway).status_code
+def get_status(cluster: Cluster, target: str) -> int:
+    return send_unsigned(cluster, target).status_code
 
 
 @pytest.mark.parametrize(
@@ -109,12 +111,12 @@ def test_policy_opens_only_reads_of_its_keys(cluster: Cluster, s3, bucket: str) 
     for key in ("public/photo", "private"):
         s3.put_object(Bucket=bucket, Key=key, Body=b"pixels")
     photo = f"/{bucket}/public/photo"
-    assert get_status(cluster, photo) == get_status(cluster, photo, "gateway1") == 403
+    assert get_status(cluster, photo) == 403
 
     s3.put_bucket_policy(Bucket=bucket, Policy=create_policy(bucket, "public/*"))
 
     assert s3.get_bucket_policy(Bucket=bucket)["Policy"] == create_policy(bucket, "public/*")
-    assert send_unsigned(cluster, photo, gateway="gateway1").body == b"pixels"
+    assert send_unsigned(cluster, photo).body == b"pixels"
     assert send_unsigned(cluster, photo, headers={"Range": "bytes=2-3"}).body == b"xe"
     for method, target, expected_status in [
         ("HEAD", photo, 200),
@@ -138,14 +140,13 @@ def test_policy_opens_only_reads_of_its_keys(cluster: Cluster, s3, bucket: str) 
     s3.delete_bucket_policy(Bucket=bucket)
 
     assert get_status(cluster, photo) == 403
-    wait_until(lambda: get_status(cluster, photo, "gateway1") == 403, "the withdrawal")
 
 
 def test_acl_belongs_to_one_version_of_one_object(cluster: Cluster, s3, bucket: str) -> None:
     target, path = {"Bucket": bucket, "Key": "photo"}, f"/{bucket}/photo"
     s3.put_object(**target, Body=b"pixels", ContentType="image/png", ACL="public-read")
     s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/photo")
-    assert send_unsigned(cluster, path, gateway="gateway1").body == b"pixels"
+    assert send_unsigned(cluster, path).body == b"pixels"
     for key in ("copy", "absent"):
         response = send_unsigned(cluster, f"/{bucket}/{key}", headers={"If-None-Match": "*"})
         assert response.status_code == 403
@@ -153,7 +154,7 @@ def test_acl_belongs_to_one_version_of_one_object(cluster: Cluster, s3, bucket: 
     before = s3.head_object(**target)
     acl = s3.get_object_acl(**target)
     s3.put_object_acl(**target, ACL="private")
-    assert get_status(cluster, path, "gateway1") == 403
+    assert get_status(cluster, path) == 403
     s3.put_object_acl(
         **target, AccessControlPolicy={name: acl[name] for name in ("Grants", "Owner")}
     )
@@ -170,7 +171,7 @@ def test_acl_belongs_to_one_version_of_one_object(cluster: Cluster, s3, bucket: 
     s3.complete_multipart_upload(**target, UploadId=upload_id, MultipartUpload=parts)
     assert send_unsigned(cluster, path).body == b"part"
     cluster.run("public", "block", bucket)
-    wait_until(lambda: get_status(cluster, path) == 403, "the block")
+    assert get_status(cluster, path) == 403
     with expect_error("AccessDenied"):
         s3.put_object(**target, ACL="public-read")
 
@@ -188,7 +189,7 @@ def test_cors_rules_answer_preflights_and_errors(cluster: Cluster, s3, bucket: s
     origin = {"Origin": "https://www.example.test"}
     preflight = origin | {"Access-Control-Request-Method": "PUT"}
     path = f"/{bucket}/key?uploadId=1&partNumber=1"
-    assert send_unsigned(cluster, path, "OPTIONS", preflight, gateway="gateway1").status_code == 403
+    assert send_unsigned(cluster, path, "OPTIONS", preflight).status_code == 403
     s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": [CORS_RULE]})
     assert s3.get_bucket_cors(Bucket=bucket)["CORSRules"] == [CORS_RULE]
     for overrides, expected_status in [
@@ -197,7 +198,7 @@ def test_cors_rules_answer_preflights_and_errors(cluster: Cluster, s3, bucket: s
         ({"Access-Control-Request-Method": "DELETE"}, 403),
         ({"Origin": "https://example.test.other.test"}, 403),
     ]:
-        response = send_unsigned(cluster, path, "OPTIONS", preflight | overrides, b"", "gateway1")
+        response = send_unsigned(cluster, path, "OPTIONS", preflight | overrides)
         assert response.status_code == expected_status
         assert ("access-control-allow-origin" in response.headers) == (expected_status == 200)
     refusal = send_unsigned(cluster, f"/{bucket}/key", headers=origin)
@@ -251,6 +252,25 @@ def test_form_upload_obeys_its_policy(cluster: Cluster, s3, bucket, signature_ve
     assert stored["Body"].read() == contents
 
 
+def test_form_chooses_its_acl_and_response(cluster: Cluster, s3, bucket: str) -> None:
+    def upload(fields: dict[str, str]) -> Response:
+        conditions = [{name: value} for name, value in fields.items()]
+        form = s3.generate_presigned_post(bucket, "a b", dict(fields), conditions)
+        return post_form(cluster, bucket, encode_form(form["fields"], b""))
+
+    created = upload({"acl": "public-read", "success_action_status": "201"})
+    assert (created.status_code, created.get_element("Key")) == (201, "a b")
+    assert get_status(cluster, created.headers["location"]) == 200
+    redirect = upload({"success_action_redirect": "https://www.example.test/?id=1#top"})
+    etag = redirect.headers["etag"].strip('"')
+    assert (redirect.status_code, redirect.headers["location"]) == (
+        303,
+        f"https://www.example.test/?id=1&bucket={bucket}&key=a%20b&etag=%22{etag}%22#top",
+    )
+    for name in ("tagging", "x-amz-copy-source", "x-amz-server-side-encryption"):
+        assert upload({name: f"{bucket}/key"}).status_code == 501
+
+
 @pytest.mark.parametrize("signature_version", ["s3", "s3v4"])
 def test_host_names_the_bucket(cluster: Cluster, s3, monkeypatch, signature_version) -> None:
     host, port = get_address(cluster, "gateway0")
@@ -286,7 +306,7 @@ def test_usage_adds_up_groups_and_gateways(cluster: Cluster, s3, bucket: str) ->
     s3.delete_object(Bucket=bucket, Key="deleted")
     read_object(s3, bucket, keys[0])
     s3.head_object(Bucket=bucket, Key=keys[1])
-    send_unsigned(cluster, f"/{bucket}/{keys[1]}", "GET", {"Range": "bytes=0-9"}, b"", "gateway1")
+    send_unsigned(cluster, f"/{bucket}/{keys[1]}", "GET", {"Range": "bytes=0-9"})
 
     expected = {
         "bucket": bucket,
@@ -311,7 +331,7 @@ def test_usage_adds_up_groups_and_gateways(cluster: Cluster, s3, bucket: str) ->
     assert sum_metric("gateway", "gateway_bucket_egress_bytes_total") == 1010
     wait_until(lambda: sum_metric("meta", "bucket_bytes") == expected["bytes"], "the metric")
     (line,) = wait_until(
-        lambda: [line for line in read_access_log(cluster, "gateway1") if line["bucket"] == bucket],
+        lambda: [line for line in read_access_log(cluster) if line["bucket"] == bucket],
         "a line in the access log",
     )
     assert (line["access_key"], line["operation"], line["key"]) == (
@@ -328,7 +348,7 @@ def test_public_reads_need_no_root(cluster: Cluster, s3, bucket: str) -> None:
     s3.put_bucket_policy(Bucket=bucket, Policy=create_policy(bucket))
     cluster.stop(*VOTERS)
     try:
-        wait_until(lambda: get_status(cluster, f"/{bucket}/{key}", "gateway1") == 200, "a read")
+        wait_until(lambda: get_status(cluster, f"/{bucket}/{key}") == 200, "a read")
     finally:
         cluster.start()
 

@@ -74,13 +74,14 @@ Task<absl::Status> HeadBucket(Call& call) {
 }
 
 Task<absl::Status> DeleteBucket(Call& call) {
+  CO_ASSIGN_OR_RETURN(proto::BucketRecord bucket, co_await call.ReadBucketRecord());
   call.LogDeletion("");
   const auto response = co_await call.CallMeta(call.MakeRequest<proto::DeleteBucketRequest>());
   if (!response.ok()) {
     call.LogFailedDeletions(/*count=*/1, response.status());
     co_return response.status();
   }
-  co_await call.UpdateCachedBucket();
+  co_await call.WaitForCaches(std::move(bucket), /*after=*/{});
   co_return co_await call.Send({.status_code = 204});
 }
 

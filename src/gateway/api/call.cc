@@ -106,9 +106,14 @@ Task<absl::Status> Call::RefreshBucket() {
   co_return CheckOutcome(bucket == nullptr ? proto::OBJECT_NO_SUCH_BUCKET : proto::OBJECT_OK);
 }
 
-// A failed refresh takes longer than a record stays valid.
-Task<void> Call::UpdateCachedBucket() {
-  if (buckets.Find(target.bucket)) (co_await buckets.Fetch(target.bucket)).IgnoreError();
+Task<void> Call::WaitForCaches(proto::BucketRecord before, proto::BucketRecord after) {
+  const TimePoint expiry_time = Clock::now() + BucketCache::kMaxAge;
+  const bool is_withdrawal =
+      IsWithdrawal(metadata::GetPublicAccess(before), metadata::GetPublicAccess(after));
+  const bool is_refreshed = (co_await buckets.Fetch(target.bucket)).ok();
+  if (is_withdrawal && (backend.config().gateways.size() > 1 || !is_refreshed)) {
+    co_await SleepUntil(expiry_time);
+  }
 }
 
 Task<absl::StatusOr<proto::BucketRecord>> Call::ReadBucketRecord() {
@@ -121,14 +126,17 @@ Task<absl::StatusOr<proto::BucketRecord>> Call::ReadBucketRecord() {
 Task<absl::Status> Call::ChangeSetting(proto::PutBucketSettingRequest request) {
   CO_RETURN_IF_ERROR(CheckClusterIsUpgraded());
   request.set_signer_access_key(key->access_key());
+  CO_ASSIGN_OR_RETURN(proto::BucketRecord before, co_await ReadBucketRecord());
+  proto::BucketRecord after = before;
+  metadata::SetBucketSetting(after, request, /*settings_id=*/"");
   const auto response = co_await backend.meta().Call(std::move(request));
   if (absl::IsInvalidArgument(response.status())) {
     co_return MakeS3Error(kInvalidRequest, response.status().message());
   }
   CO_RETURN_IF_ERROR(response.status());
-  // Also without a cached record: a poll in progress may bring the previous one.
-  (co_await buckets.Fetch(target.bucket)).IgnoreError();
-  co_return CheckOutcome(response->outcome());
+  CO_RETURN_IF_ERROR(CheckOutcome(response->outcome()));
+  co_await WaitForCaches(std::move(before), std::move(after));
+  co_return absl::OkStatus();
 }
 
 absl::StatusOr<uint32_t> Call::GetLimitParameter(absl::string_view name, uint32_t maximum) const {

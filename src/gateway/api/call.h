@@ -29,11 +29,11 @@ struct Call {
   FieldMap headers;  // With those that a presigned URL carries in its query.
   std::shared_ptr<const proto::AccessKeyRecord> key;
   std::optional<SignatureChain> signatures;
-  BucketCache::Pointer bucket;       // The target's, after LoadBucket. It gives the CORS headers.
-  std::shared_ptr<FormBody> form;    // Only of a PostObject.
-  bool needs_public_object = false;  // See gateway/api/public_access.h.
-  bool is_metered = false;           // It counts in the usage of the target's bucket.
-  int status_code = 0;               // Of the response, once it is sent.
+  BucketCache::Pointer bucket;     // The target's, after LoadBucket. It gives the CORS headers.
+  std::shared_ptr<FormBody> form;  // Only of a PostObject.
+  bool is_anonymous = false;       // See gateway/api/public_access.h.
+  bool is_metered = false;         // It counts in the usage of the target's bucket.
+  int status_code = 0;             // Of the response, once it is sent.
 
   Task<absl::Status> Send(HttpResponse response);
 
@@ -76,8 +76,9 @@ struct Call {
   // BucketCache::kMaxAge old, and the second waits for a poll.
   Task<absl::Status> LoadBucket();
   Task<absl::Status> RefreshBucket();
-  // Makes a change of the target's bucket visible to this gateway's next request.
-  Task<void> UpdateCachedBucket();
+  // Returns once this gateway uses a change of the target's bucket and, if that withdraws public
+  // access, once every other does.
+  Task<void> WaitForCaches(proto::BucketRecord before, proto::BucketRecord after);
 
   // Reads the target's bucket from the root, or returns NoSuchBucket.
   Task<absl::StatusOr<proto::BucketRecord>> ReadBucketRecord();

@@ -141,7 +141,7 @@ Task<absl::Status> LookUpAndSend(Call& call) {
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await call.backend.LookUpObject(std::move(request)));
   if (lookup.outcome() != proto::OBJECT_OK) speculative_read.EraseHint();
-  if (call.needs_public_object) CO_RETURN_IF_ERROR(co_await CheckObjectIsPublic(call, lookup));
+  if (call.is_anonymous) CO_RETURN_IF_ERROR(co_await CheckObjectIsPublic(call, lookup));
   CO_RETURN_IF_ERROR(call.CheckOutcome(lookup.outcome()));
   call.backend.metrics().lookup_durations.Observe(ToSeconds(Clock::now() - start_time));
   const proto::ObjectRecord& object = lookup.object();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "gateway/storage/shared_resources.h"
+#include "metadata/public_access.h"
 #include "net/async.h"
 #include "net/run_on_executor.h"
 
@@ -28,7 +29,7 @@ class PollingCache {
   using Query =
       std::function<Task<absl::StatusOr<Values>>(MetaClient&, Values previous, Duration timeout)>;
 
-  static constexpr Duration kMaxAge = 3s;
+  static constexpr Duration kMaxAge = metadata::kMaxCachedGrantAge;
 
   // A query of `names_per_query` must not count as a scan, which would queue behind listings.
   PollingCache(SharedResources& shared, Query query, size_t names_per_query)

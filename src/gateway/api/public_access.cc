@@ -43,7 +43,7 @@ Task<absl::Status> AuthorizeAnonymousRead(Call& call) {
     co_return MakeS3Error(kInvalidRequest, "only a signed request can override response headers");
   }
   call.key = GetAnonymousKey();
-  call.needs_public_object = !IsAllowedByPolicy(call);
+  call.is_anonymous = true;
   co_return absl::OkStatus();
 }
 
@@ -54,7 +54,9 @@ Task<absl::Status> CheckObjectIsPublic(Call& call, const proto::LookupObjectResp
     if (lookup.outcome() != proto::OBJECT_OK) return access.has_public_acl;
     return access.may_have_public_objects && lookup.object().attributes().is_public();
   };
-  if (!is_allowed()) CO_RETURN_IF_ERROR(co_await call.RefreshBucket());
+  // The object may be newer than a withdrawal that ended while the request waited.
+  call.bucket = call.buckets.Find(call.target.bucket);
+  if (call.bucket == nullptr || !is_allowed()) CO_RETURN_IF_ERROR(co_await call.RefreshBucket());
   co_return is_allowed() ? absl::OkStatus() : MakeAnonymousRefusal();
 }
 

@@ -6,11 +6,11 @@
 
 namespace stripeline::gateway {
 
-// For an unsigned GetObject or HeadObject, after Call::LoadBucket. Gives `call` a key that may only
-// get. If the bucket's policy does not cover the object, it sets `needs_public_object`.
+// For an unsigned GetObject or HeadObject, after Call::LoadBucket. Refuses it without a lookup if
+// the object cannot be public. Otherwise sets `is_anonymous`, and a key that may only get.
 Task<absl::Status> AuthorizeAnonymousRead(Call& call);
 
-// For a call with `needs_public_object`. A refusal does not show whether the key exists.
+// The final decision on an anonymous call. A refusal does not show whether the key exists.
 Task<absl::Status> CheckObjectIsPublic(Call& call, const proto::LookupObjectResponse& lookup);
 
 // Call it before a write gives the target the canned ACL `acl`. Checks the key's permissions and

@@ -1,5 +1,8 @@
 #include "gateway/s3/acl.h"
 
+#include <absl/algorithm/container.h>
+
+#include <array>
 #include <string>
 
 #include "gateway/s3/error.h"
@@ -11,6 +14,9 @@ namespace {
 
 constexpr absl::string_view kAccountName = "stripeline";
 constexpr absl::string_view kEveryoneUri = "http://acs.amazonaws.com/groups/global/AllUsers";
+
+constexpr auto kUnsupportedAcls = std::to_array<absl::string_view>(
+    {"authenticated-read", "aws-exec-read", "log-delivery-write", "public-read-write"});
 
 void OpenGrantee(absl::string_view type, XmlWriter& xml) {
   xml.Open("Grant");
@@ -46,7 +52,8 @@ bool IsPrivateAcl(absl::string_view acl) {
 
 absl::Status CheckCannedAcl(absl::string_view acl) {
   if (IsPrivateAcl(acl) || acl == kPublicReadAcl) return absl::OkStatus();
-  return MakeS3Error(kNotImplemented,
+  const bool is_defined = absl::c_linear_search(kUnsupportedAcls, acl);
+  return MakeS3Error(is_defined ? kNotImplemented : kInvalidArgument,
                      "the ACL must be private or public-read: " + QuoteForError(acl));
 }
 
@@ -66,6 +73,10 @@ absl::StatusOr<bool> ParseAclDocument(absl::string_view text) {
   for (const pugi::xml_node& grant : grants.children("Grant")) {
     const pugi::xml_node grantee = grant.child("Grantee");
     if (GetChildText(grantee, "ID") == kAccountName) continue;  // It keeps full control.
+    if (grantee.child("ID") || grantee.child("EmailAddress")) {
+      return MakeS3Error(grantee.child("ID") ? kInvalidArgument : kUnresolvableGrant,
+                         absl::StrCat("the only account has the ID ", kAccountName));
+    }
     if (GetChildText(grantee, "URI") != kEveryoneUri ||
         GetChildText(grant, "Permission") != "READ") {
       return MakeS3Error(kNotImplemented,

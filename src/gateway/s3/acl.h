@@ -17,11 +17,11 @@ inline constexpr const char* kPublicReadAcl = "public-read";
 // Adds the one account that owns everything as the element `name`.
 void AddAccountElement(absl::string_view name, XmlWriter& xml);
 
-// Returns NotImplemented unless `acl` is public-read or means private.
+// Returns an error unless `acl` is public-read or means private.
 absl::Status CheckCannedAcl(absl::string_view acl);
 bool IsPrivateAcl(absl::string_view acl);
 
-// Returns whether the ACL is public-read, or NotImplemented if it is neither that nor private.
+// Returns whether the ACL is public-read, or an error if it is neither that nor private.
 absl::StatusOr<bool> ParseAclDocument(absl::string_view text);
 HttpResponse FormatAclDocument(bool is_public);
 

@@ -57,6 +57,7 @@ inline constexpr S3ErrorKind kPreconditionFailed{"PreconditionFailed", 412};
 inline constexpr S3ErrorKind kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403};
 inline constexpr S3ErrorKind kServiceUnavailable{"ServiceUnavailable", 503};
 inline constexpr S3ErrorKind kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403};
+inline constexpr S3ErrorKind kUnresolvableGrant{"UnresolvableGrantByEmailAddress", 400};
 
 // Returns an error status that the client receives as `kind`.
 absl::Status MakeS3Error(const S3ErrorKind& kind, absl::string_view message);

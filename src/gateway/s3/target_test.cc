@@ -67,5 +67,18 @@ TEST(TargetTest, MovesAmzParametersToHeaders) {
   EXPECT_TRUE(target.query.Contains("X-Amz-Date"));
 }
 
+TEST(TargetTest, TakesTheBucketFromAHostBelowTheLongestDomain) {
+  const std::vector<std::string> domains = {"example.test", "s3.example.test"};
+  const auto parse = [&](const std::string& host) {
+    return ParseRequestTarget({.target = "/first/second", .headers = {{"host", host}}}, domains);
+  };
+  EXPECT_EQ(parse("My.Media.S3.example.test.:443")->path, "/my.media/first/second");
+  EXPECT_EQ(parse("media.example.test")->GetRequestPath(), "/first/second");
+  for (const char* host : {"s3.example.test", "media-example.test", "[::1]:9000", ""}) {
+    EXPECT_EQ(parse(host)->bucket, "first") << host;
+  }
+  EXPECT_FALSE(parse("media/key.example.test").ok());
+}
+
 }  // namespace
 }  // namespace stripeline::gateway
