@@ -62,6 +62,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Why blocks were short](full-blocks.md)
 - [The read tail on stalling machines](read-tail.md)
 - [Batched lookups, and the cost of a request](batched-lookups.md)
+- [Bucket settings and delivery to browsers](public-delivery.md)
+- [Usage by bucket](bucket-usage.md)
 - [S3 beside SeaweedFS and MinIO](s3-peers.md)
 
 ## Nodes and disks

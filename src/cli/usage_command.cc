@@ -23,6 +23,7 @@ struct Usage {
 
 Task<absl::StatusOr<Usage>> FetchUsage(MetaGroups& meta, const std::string& only_bucket) {
   Usage usage;
+  CO_RETURN_IF_ERROR(co_await meta.LoadNewGroups());
   proto::ListBucketsRequest request;
   request.set_bucket(only_bucket);
   request.set_is_paged(true);
@@ -77,15 +78,15 @@ void PrintAsTable(const Usage& usage) {
   };
   const auto print_usage = [&](absl::string_view name, const proto::BucketUsage& row) {
     print_row(name, row.object_count(), (row.object_bytes()), row.read_request_count(),
-              row.write_request_count(), (row.egress_bytes()),
-              (row.ingress_bytes()));
+              row.write_request_count(), (row.egress_bytes()), (row.ingress_bytes()));
   };
   print_row("Bucket", "Objects", "Size", "Reads", "Writes", "Egress", "Ingress");
   for (const auto& [name, bucket] : usage.buckets) print_usage(name, bucket);
   if (usage.buckets.size() > 1) print_usage("Total", usage.total);
   if (!usage.is_complete) {
     absl::PrintF(
-        "Objects and sizes are too low: those of an earlier version are still being counted.\n");
+        "Objects and sizes are inexact until the count after an upgrade, or `metadata rebalance`, "
+        "has finished.\n");
   }
 }
 

@@ -30,7 +30,7 @@ std::map<std::string, proto::BucketUsage> ReadUsageByLabel(const metadata::Reade
     }
     request.set_page_token(page.next_page_token());
   } while (!request.page_token().empty() && usage.size() < metadata::kMaxLabeledBucketCount);
-  if (others.object_count() != 0) usage[metadata::kOtherBucketsLabel] = others;
+  if (others.object_count() > 0) usage[metadata::kOtherBucketsLabel] = others;
   return usage;
 }
 

@@ -7,6 +7,7 @@
 #include "metadata/bucket_settings.h"
 #include "metadata/handlers.h"
 #include "metadata/object_codec.h"
+#include "metadata/slot_state.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -18,6 +19,12 @@ std::string GetObjectsEndKey() { return GetPrefixEnd(MakeKey(Table::kObject)); }
 bool AreAllObjectsCounted(const Reader& state) {
   return state.GetOrDefault<proto::CursorRecord>(kCursorKey).counted_objects_end_key() ==
          GetObjectsEndKey();
+}
+
+bool SharesSlots(const Reader& state) {
+  const proto::SlotMoveStatus moves = GetSlotMoveStatus(state);
+  return moves.has_outgoing() || moves.incoming_slot_count() > 0 || moves.purged_slot_count() > 0 ||
+         moves.superseded_slot_count() > 0;
 }
 
 }  // namespace
@@ -89,7 +96,7 @@ absl::StatusOr<proto::MetaAck> ReportTraffic(Transaction& state,
 absl::StatusOr<proto::ListBucketUsageResponse> ListBucketUsage(
     const Reader& state, const proto::ListBucketUsageRequest& request) {
   proto::ListBucketUsageResponse response;
-  response.set_is_complete(AreAllObjectsCounted(state));
+  response.set_is_complete(AreAllObjectsCounted(state) && !SharesSlots(state));
   auto& buckets = *response.mutable_buckets();
   const auto add_shard = [&](std::string_view key, std::string_view value) {
     if (buckets.empty() || buckets.rbegin()->bucket() != GetKeyBucket(key)) {
