@@ -79,11 +79,11 @@ absl::Status CheckWrittenBlocks(Transaction& state, const Request& request) {
 
 // Stores the request's dedicated blocks, and returns their extents.
 template <typename Request>
-Extents StoreBlocks(Transaction& state, const Request& request) {
+Extents StoreBlocks(Transaction& state, const Request& request, bool is_infrequent_access) {
   Extents extents;
   for (const proto::WrittenBlock& written : request.blocks()) {
     proto::BlockRecord block =
-        MakeDataBlock(state, written, request.bucket(), request.is_infrequent_access());
+        MakeDataBlock(state, written, request.bucket(), is_infrequent_access);
     block.set_key(request.key());
     InsertBlock(state, block);
     proto::Extent& extent = *extents.Add();
@@ -104,7 +104,7 @@ Record StoreData(Transaction& state, const proto::CommitWriteRequest& request) {
     // So this group becomes a witness of the root's CommitBlocks.
     if (!record.extents().empty()) state.PreferCurrentRoot();
   }
-  record.mutable_extents()->MergeFrom(StoreBlocks(state, request));
+  record.mutable_extents()->MergeFrom(StoreBlocks(state, request, request.is_infrequent_access()));
   record.mutable_extents()->MergeFrom(request.frames());
   for (const auto& extent : record.extents()) record.set_size(record.size() + extent.length());
   record.set_etag(request.etag());
@@ -256,7 +256,7 @@ absl::StatusOr<proto::MetaAck> CommitBlocks(Transaction& state,
   for (const proto::WrittenBlock& block : request.blocks()) {
     RETURN_IF_ERROR(LoadUnfinishedWrite(state, block.block_id()).status());
   }
-  StoreBlocks(state, request);
+  StoreBlocks(state, request, /*is_infrequent_access=*/false);
   FinishOperation(state, write, proto::OPERATION_COMMITTED);
   // Each group that applies this change is a durable witness of it.
   RecordRootChange(state, /*shared_keys=*/{});
