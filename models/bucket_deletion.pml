@@ -1,7 +1,7 @@
 /*
  * DeleteBucket and a listing across two metadata groups, while a slot moves from group 0 to group 1
  * (slot_move.pml has that move; here it is two steps). src/client/bucket_deletion.h implements
- * the deletion. The product moves no slots yet, so its answers do not name theirs.
+ * the deletion.
  *
  * The root numbers each change of the bucket, and each group applies the changes in order, at any
  * later time. A deletion closes the bucket, asks each group whether it is empty, and then deletes

@@ -1,21 +1,28 @@
 /*
- * The move of a hash slot between two metadata groups, beside requests, listings and the deletion
- * of files. It is a design (journal/metadata-groups.md) that the product does not implement yet.
+ * The move of a hash slot between two metadata groups, beside requests and the deletion of files.
+ * See src/metadata/slot_moves.h and journal/moving-slots.md.
  *
  * The slot has one key. Its name, the object record, points to an extent, which stays in the group
  * that wrote it. Extent 1 exists in group 0; a PUT writes extent 2, and a DELETE removes the name.
  * Each d_step on a group is one transaction. A message may arrive at any later time, repeatedly or
  * never, which also covers movers that crash or run twice. The root's slot map is only a hint, so
- * clients here may call either group. One group may go back to any earlier state, unannounced.
+ * clients here may call either group. One group may go back to any earlier state, unannounced. The
+ * root's part, the freeze and the comparison of claims, is global state here.
  *
  * Defining a BUG_ or REACH_ macro must make the check fail.
  */
 
-#ifndef LAST_EPOCH
-#define LAST_EPOCH 2 /* Each attempt at a move takes an epoch. */
+/* These variants fail only with a second move. */
+#if defined(BUG_CONFIRM_BY_MOVE) || defined(BUG_SEND_ABORT_AFTER_RECOVERY) || \
+  defined(BUG_UNFREEZE_DURING_MOVE) || defined(REACH_MOVE_BACK)
+#define LAST_MOVE 2
+#define LAST_BATCH 4
+#endif
+#ifndef LAST_MOVE
+#define LAST_MOVE 1
 #endif
 #ifndef LAST_BATCH
-#define LAST_BATCH 2
+#define LAST_BATCH 3 /* At most 5. */
 #endif
 #ifndef HAS_PUT
 #define HAS_PUT 1
@@ -26,297 +33,410 @@
 
 #define BIT(index) (1 << (index))
 #define CONTAINS(mask, subset) (((mask) & (subset)) == (subset))
-#define PUT 0
-#define DELETE 1
 #define NEW_EXTENT 2
-
-mtype = { ABSENT, INCOMING, OWNED, OUTGOING, FENCED, CANCELLING, GIVEN };
+#define NO_GROUP 2
+#define COMMIT_BLOCKS_ENTRY 1 /* In `started`, beside the moves. */
+/* Calls. A group records its answer to each. */
+#define DELETE_CALL(index) (index)
+#define PUT_CALL 2
+#define PASSED_PUT_CALL 3
+#define OPEN_CALL 4
+#define DELETE_CALLS 3
+#define PUT_CALLS 12
 
 typedef Group {
-  mtype slot = ABSENT;
-  unsigned epoch : 3;
-  unsigned owned_epoch : 3; /* That in which it last became the owner. */
-  unsigned tenure : 3;      /* The final batch of that move. Requests name it. */
-  unsigned name : 2;        /* An extent, or 0. */
-  unsigned batch : 3;       /* The random ID of the last batch that it cut or applied. */
-  bit is_dirty;             /* The name has changed since the last batch. */
-  bit is_confirmed;         /* The destination has applied the last batch. */
-  unsigned started : 5;     /* The IDs of its moves: its history, for comparing marks. */
-  unsigned executed : 2;    /* Requests. */
-  unsigned pending : 3;     /* These four are sets of extents. Of open writes. */
+  unsigned generation : 4; /* 0 unless it claims the slot. */
+  bit is_superseded;
+  unsigned name : 2;       /* An extent, or 0. */
+  /* As the source. */
+  unsigned move : 2;
+  unsigned batch : 3;      /* The stored one. */
+  unsigned given_generation : 4;
+  bit is_dirty;            /* The name has changed since that batch. */
+  bit precedes_recovery;
+  unsigned started : 4;    /* Its starts and cancellations of moves: its history, for comparing marks. */
+  /* As the destination. */
+  unsigned import : 2;
+  unsigned applied : 3;    /* The last batch of `import`. */
+  unsigned completed : 7;  /* The last batches of moves. */
+  unsigned finished : 4;   /* Moves that are complete or cancelled. */
+  /* Requests. */
+  unsigned executed : 4;
+  unsigned redirected : 4;
+  bit is_write_open;       /* The PUT's first write, or its second with a foreign extent. */
+  bit has_aborted;         /* That second write. */
+  /* Sets of extents. */
   unsigned live : 3;
-  unsigned held : 3;        /* Releases that wait for the end of the move. */
-  unsigned queued : 3;      /* Releases for the other group. */
-  bit has_committed;        /* The PUT's extent. */
+  unsigned queued : 3;     /* In the outbox, */
+  unsigned held : 3;       /* and held there until the stored batch is applied, */
+  unsigned held_longer : 3 /* or its successor. */
 };
 Group groups[2];
 Group saved;
 Group unused; /* Resets `saved`, so that equal states merge. */;
-byte saved_index = 2;
-byte rolled_back = 2; /* The group's index. */
+byte saved_index = NO_GROUP;
+byte rolled_back = NO_GROUP;
 
 #define G groups[index]
 #define PEER groups[1 - index]
-#define IS_WRITABLE(group) (group.slot == OWNED || group.slot == OUTGOING || group.slot == CANCELLING)
-#define IS_OWNER(group) (IS_WRITABLE(group) || group.slot == FENCED)
+#define IS_OWNER(group) (group.generation != 0 && !group.is_superseded)
+#define IS_COPYING (G.move != 0 && G.given_generation == 0)
 
 /* Messages. */
 typedef Batch {
   bit source;
-  unsigned epoch : 3;
+  unsigned move : 2;
   unsigned previous : 3;
+  bit follows_recovery;
+  bit has_name;
   unsigned name : 2;
-  bit covers_commit; /* The source's mark of the destination includes the commit of the PUT's extent. */
+  unsigned generation : 4; /* Only in the last one. */
   bit is_applied
 };
 Batch batches[LAST_BATCH + 1];
 byte batch_count;
-byte handovers;        /* The final batches that a redirect has named. */
-byte tenures[2];       /* By request: those that it was sent to. */
-byte current_tenure[2];
-byte releases;         /* Extents. */
-bit is_forwarded;      /* The PUT's name may be on its way to the owner. */
-
-/* Nodes. */
 byte move_count;
-byte witnessed[2];     /* The moves whose first entry a node's history mark covers. */
-byte extent_owner = 2; /* Of the PUT's extent. */
+byte sent;             /* Calls. */
+byte releases;         /* Extents. */
+
+/* The root and the nodes. */
+bit is_frozen;
+bit has_recovered;
+byte witnessed[2]; /* The entries of `started` that a mark covers. */
+byte extent_owner = NO_GROUP;
 byte destroyed;
 
 /* For the checks. */
 byte value = 1;
+byte replaced; /* Extents that a request replaced or aborted before the rollback, or in the other group. */
 byte executed;
-byte replaced; /* Extents that a request replaced before the rollback, or in the other group. */
 
 #define OWNER_OF(extent) (extent == NEW_EXTENT -> extent_owner : 0)
-/* Otherwise the first contact with a node freezes the group's deletes. */
-#define MATCHES_NODES CONTAINS(G.started, witnessed[index])
-#ifdef BUG_PEER_KEEPS_NO_MARK
-#define MATCHES_PEER true
+/* Otherwise the next comparison of marks begins a recovery. */
+#define MATCHES_MARKS CONTAINS(G.started, witnessed[index])
+#define MAY_DELETE (MATCHES_MARKS && !is_frozen)
+#ifdef BUG_END_QUARANTINE_DURING_MOVE
+#define MAY_END_QUARANTINE true
 #else
-#define MATCHES_PEER (G.has_committed || !(PEER.executed & BIT(PUT)))
+#define MAY_END_QUARANTINE (G.move == 0)
 #endif
+#define HAS_COMMITTED ((G.executed & BIT(PUT_CALL)) || (G.started & COMMIT_BLOCKS_ENTRY))
 
-inline release_extents(extents) {
-  for (extent : 1 .. 2) {
-    if
-    :: (extents & BIT(extent)) && OWNER_OF(extent) == index -> G.live = G.live & ~BIT(extent)
-    :: (extents & BIT(extent)) && OWNER_OF(extent) != index -> G.queued = G.queued | BIT(extent)
-    :: else
-    fi
-  }
-  extent = 0
+inline release_extent(extent) {
+  if
+#ifndef BUG_RELEASE_DURING_MOVE
+  :: IS_COPYING -> G.held_longer = G.held_longer | BIT(extent)
+#endif
+  :: else ->
+     if
+     :: OWNER_OF(extent) == index -> G.live = G.live & ~BIT(extent)
+     :: else -> G.queued = G.queued | BIT(extent)
+     fi
+  fi
 }
 
-inline execute_request(request) {
-  assert(!(executed & BIT(request)) || rolled_back != 2);
-  executed = executed | BIT(request);
-  G.executed = G.executed | BIT(request);
-  value = (request == PUT -> NEW_EXTENT : 0);
+inline execute_call(call, new_name) {
+  assert(rolled_back != NO_GROUP || !(executed & (new_name == 0 -> DELETE_CALLS : PUT_CALLS)));
+  executed = executed | BIT(call);
+  G.executed = G.executed | BIT(call);
+  value = new_name;
   if
-  :: G.name != 0 && G.name != value ->
-     replaced = replaced | (rolled_back == index -> 0 : BIT(G.name));
-#ifdef BUG_RELEASE_DURING_MOVE
-     release_extents(BIT(G.name))
-#else
-     if
-     :: G.slot == OWNED -> release_extents(BIT(G.name))
-     :: else -> G.held = G.held | BIT(G.name)
-     fi
-#endif
+  :: G.name != 0 ->
+     replaced = replaced | (rolled_back == index || G.name == new_name -> 0 : BIT(G.name));
+     release_extent(G.name)
   :: else
   fi;
-  G.name = value;
-#ifndef BUG_FORGET_DIRTY_KEY
-  G.is_dirty = (G.slot != OWNED)
+  G.name = new_name;
+#ifndef BUG_FORGET_CHANGED_NAME
+  G.is_dirty = IS_COPYING
 #endif
+}
+
+inline store_batch(next_generation) {
+  batch_count++;
+  batches[batch_count].source = index; batches[batch_count].move = G.move;
+  batches[batch_count].previous = G.batch; batches[batch_count].generation = next_generation;
+  batches[batch_count].has_name = G.is_dirty; batches[batch_count].follows_recovery = has_recovered;
+  batches[batch_count].name = (G.is_dirty -> G.name : 0);
+  G.batch = batch_count; G.is_dirty = 0;
+  G.queued = G.queued | G.held; G.held = G.held_longer; G.held_longer = 0
+}
+
+inline end_move() {
+  G.queued = G.queued | G.held | G.held_longer; G.held = 0; G.held_longer = 0;
+  G.move = 0; G.batch = 0; G.given_generation = 0; G.is_dirty = 0; G.precedes_recovery = 0
+}
+
+inline note_lost_handover() {
+#ifndef BUG_KEEP_STALE_RELEASES
+  G.queued = 0; G.held = 0; G.held_longer = 0;
+#endif
+  G.is_superseded = 1
+}
+
+inline cancel_import(group) {
+  group.finished = group.finished | (group.import -> BIT(group.import) : 0);
+  group.name = (group.import -> 0 : group.name); group.import = 0; group.applied = 0
+}
+
+inline drop_aborted_extent(group) {
+  if
+#ifndef BUG_SEND_ABORT_AFTER_RECOVERY
+  :: group.has_aborted ->
+     group.queued = group.queued & ~BIT(NEW_EXTENT); group.held = group.held & ~BIT(NEW_EXTENT);
+     group.held_longer = group.held_longer & ~BIT(NEW_EXTENT)
+#endif
+  :: else
+  fi
+}
+
+inline begin_recovery() {
+  drop_aborted_extent(groups[0]); drop_aborted_extent(groups[1]);
+  cancel_import(groups[0]); cancel_import(groups[1]);
+  is_frozen = 1; has_recovered = 1;
+  witnessed[0] = groups[0].started; witnessed[1] = groups[1].started;
+  groups[0].precedes_recovery = (groups[0].move != 0);
+  groups[1].precedes_recovery = (groups[1].move != 0)
 }
 
 inline copy_group(from, to) {
-  to.slot = from.slot; to.epoch = from.epoch; to.tenure = from.tenure; to.name = from.name;
-  to.owned_epoch = from.owned_epoch;
-  to.batch = from.batch; to.is_dirty = from.is_dirty; to.is_confirmed = from.is_confirmed;
-  to.started = from.started; to.executed = from.executed; to.pending = from.pending;
-  to.live = from.live; to.held = from.held; to.queued = from.queued;
-  to.has_committed = from.has_committed
+  to.generation = from.generation; to.is_superseded = from.is_superseded; to.name = from.name;
+  to.move = from.move; to.batch = from.batch; to.given_generation = from.given_generation;
+  to.is_dirty = from.is_dirty; to.precedes_recovery = from.precedes_recovery;
+  to.started = from.started; to.import = from.import; to.applied = from.applied;
+  to.completed = from.completed; to.finished = from.finished; to.executed = from.executed;
+  to.redirected = from.redirected; to.is_write_open = from.is_write_open; to.live = from.live;
+  to.has_aborted = from.has_aborted; to.queued = from.queued;
+  to.held = from.held; to.held_longer = from.held_longer
 }
 
-inline end_move(state) {
-  release_extents(G.held);
-  G.slot = state; G.held = 0; G.batch = (state == GIVEN -> G.batch : 0); G.is_dirty = 0; G.is_confirmed = 0
-}
-
-#define LATEST_MOVE_IS_WITNESSED (witnessed[index] == G.started)
-#ifdef BUG_RETRY_IN_ANY_TENURE
-#define IS_ADDRESSED(request) (tenures[request] != 0)
+/* The destination's last batch of the source's move, if that is complete. */
+#define HAS_COMPLETED(id) (id <= batch_count && (PEER.completed & BIT(id)) && batches[id].move == G.move)
+#define IS_MOVE_COMPLETE (HAS_COMPLETED(1) || HAS_COMPLETED(2) || HAS_COMPLETED(3) || \
+  HAS_COMPLETED(LAST_BATCH - 1) || HAS_COMPLETED(LAST_BATCH))
+#ifdef BUG_CONFIRM_BY_MOVE
+#define IS_BATCH_APPLIED (PEER.import == G.move || IS_MOVE_COMPLETE)
 #else
-#define IS_ADDRESSED(request) (tenures[request] & BIT(G.tenure))
+#define IS_BATCH_APPLIED batches[G.batch].is_applied
 #endif
-#define CAN_EXECUTE(request) (IS_WRITABLE(G) && IS_ADDRESSED(request) && !(G.executed & BIT(request)))
-/* The answer "moved, and not executed here", after which alone a request goes to the next owner. */
-#define IS_REDIRECTED(request) (tenures[request] != 0 && G.slot == GIVEN && \
-  current_tenure[request] == G.tenure && !(G.executed & BIT(request)))
-
-#ifdef BUG_NAME_TENURE_BY_EPOCH
-#define NEXT_TENURE G.epoch
-#else
-#define NEXT_TENURE G.batch
-#endif
-
-inline redirect(request) {
-  current_tenure[request] = NEXT_TENURE;
-  tenures[request] = tenures[request] | BIT(NEXT_TENURE)
-}
-
-inline apply_batch(id) {
-  G.slot = INCOMING; G.epoch = batches[id].epoch; G.batch = id; G.name = batches[id].name;
-  batches[id].is_applied = 1
-}
-/* A group that lacks the entry of a mark has been rolled back, and takes no part in moves. */
-#define IS_FOR_THIS_GROUP(id) (id <= batch_count && batches[id].source != index && \
-  (G.has_committed || !batches[id].covers_commit))
-#define IS_FIRST_BATCH(id) (!IS_OWNER(G) && batches[id].previous == 0 && batches[id].epoch > G.epoch)
+#define MAY_CONTINUE (IS_COPYING && IS_OWNER(G) && !G.precedes_recovery && batch_count < LAST_BATCH)
 #ifdef BUG_APPLY_BATCH_OUT_OF_ORDER
-#define IS_NEXT_BATCH(id) (G.slot == INCOMING && batches[id].epoch == G.epoch)
+#define FOLLOWS_APPLIED_BATCH(id) true
 #else
-#define IS_NEXT_BATCH(id) (G.slot == INCOMING && batches[id].epoch == G.epoch && batches[id].previous == G.batch)
+#define FOLLOWS_APPLIED_BATCH(id) (batches[id].previous == G.applied)
 #endif
+#ifdef BUG_IMPORT_ACROSS_RECOVERY
+#define IS_RECENT(id) (!is_frozen)
+#else
+#define IS_RECENT(id) (!is_frozen && batches[id].follows_recovery == has_recovered)
+#endif
+#define IS_NEXT_BATCH(id) (id <= batch_count && batches[id].source != index && IS_RECENT(id) && \
+  !(G.finished & BIT(batches[id].move)) && FOLLOWS_APPLIED_BATCH(id) && \
+  (G.import == batches[id].move || (G.import == 0 && G.generation == 0 && G.move == 0)))
+#ifdef BUG_FORGET_REDIRECT
+#define IS_UNANSWERED(call) ((sent & BIT(call)) && !(G.executed & BIT(call)))
+#else
+#define IS_UNANSWERED(call) ((sent & BIT(call)) && !((G.executed | G.redirected) & BIT(call)))
+#endif
+#define OWN_PUT_CALL (index == extent_owner -> PUT_CALL : PASSED_PUT_CALL)
+/* A rollback that forgets an answer lets a late duplicate run, as in a single group. Left out. */
+#define IS_PUT_ABANDONED (rolled_back == index && index == extent_owner && (sent & BIT(OPEN_CALL)))
+#ifdef BUG_PASS_WRITE_AFTER_RECOVERY
+#define MAY_PASS_WRITE (!G.given_generation)
+#elif defined(BUG_PASS_WRITE_BEFORE_COMPLETION)
+#define MAY_PASS_WRITE (!has_recovered)
+#else
+#define MAY_PASS_WRITE (!G.given_generation && !has_recovered)
+#endif
+#ifdef BUG_PUBLISH_FOREIGN_EXTENT_AFTER_RECOVERY
+#define MAY_PUBLISH true
+#else
+#define MAY_PUBLISH (index == extent_owner || !has_recovered)
+#endif
+#define IS_OUTRANKED (G.generation != 0 && PEER.generation > G.generation)
 
 proctype Member(bit index) {
-  byte extent, id;
+  byte id;
   do
-  /* The source of a move. */
-  :: d_step { G.slot == OWNED && G.epoch < LAST_EPOCH && move_count < LAST_EPOCH + ROLLBACKS ->
-       G.slot = OUTGOING; G.epoch++; G.is_dirty = 1; G.started = G.started | BIT(move_count);
-       move_count++ }
-  :: d_step { G.slot == OUTGOING && MATCHES_NODES -> witnessed[index] = G.started }
-  :: d_step { (G.slot == OUTGOING || G.slot == FENCED) && G.is_dirty && batch_count < LAST_BATCH &&
-              (G.batch == 0 || G.is_confirmed) ->
-       batch_count++;
-       batches[batch_count].source = index; batches[batch_count].epoch = G.epoch;
-       batches[batch_count].previous = G.batch; batches[batch_count].name = G.name;
-       batches[batch_count].covers_commit = (extent_owner == 1 - index && (G.executed & BIT(PUT)));
-       G.batch = batch_count; G.is_dirty = 0; G.is_confirmed = 0 }
-#ifdef BUG_CONFIRM_BY_EPOCH
-  :: d_step { IS_OWNER(G) && G.batch != 0 && PEER.epoch == G.epoch && PEER.batch != 0 -> G.is_confirmed = 1 }
+  /* The source. */
+  :: d_step { IS_OWNER(G) && G.move == 0 && !is_frozen && move_count < LAST_MOVE &&
+              batch_count < LAST_BATCH ->
+       move_count++; G.move = move_count; G.started = G.started | BIT(G.move); G.is_dirty = 1;
+       store_batch(0) }
+  :: d_step { IS_COPYING && MATCHES_MARKS && witnessed[index] != G.started -> witnessed[index] = G.started }
+  :: d_step { MAY_CONTINUE && IS_BATCH_APPLIED && (G.is_dirty || G.held) -> store_batch(0) }
+  /* The handover. */
+#ifdef BUG_HAND_OVER_WITHOUT_WITNESS
+  :: d_step { MAY_CONTINUE && IS_BATCH_APPLIED ->
 #else
-  :: d_step { IS_OWNER(G) && G.batch != 0 && batches[G.batch].is_applied -> G.is_confirmed = 1 }
+  :: d_step { MAY_CONTINUE && IS_BATCH_APPLIED && (witnessed[index] & BIT(G.move)) ->
 #endif
-#ifdef BUG_FENCE_WITHOUT_WITNESS
-  :: d_step { G.slot == OUTGOING -> G.slot = FENCED }
-#else
-  :: d_step { G.slot == OUTGOING && LATEST_MOVE_IS_WITNESSED -> G.slot = FENCED }
-#endif
-  /* The source ends a pause by itself, whoever else is down. */
-  :: d_step { G.slot == FENCED -> G.slot = OUTGOING }
-  /* The commit point. The names are dropped without releasing their extents. */
-  :: d_step { G.slot == FENCED && !G.is_dirty && G.is_confirmed ->
-       handovers = handovers | BIT(G.batch);
-       G.name = 0;
-       end_move(GIVEN) }
-  :: d_step { G.slot == OUTGOING -> G.slot = CANCELLING }
-  /* The destination promises that it has not served this epoch, and never will. */
+       store_batch(2 * batch_count); G.given_generation = G.generation; G.generation = 0 }
+  /* The names are purged without releasing their extents. */
+  :: d_step { G.given_generation && (PEER.completed & BIT(G.batch)) -> G.name = 0; end_move() }
+  /* The destination promises that it has not served the slot, and never will. */
 #ifdef BUG_CANCEL_WITHOUT_DESTINATION
-  :: d_step { G.slot == CANCELLING -> end_move(OWNED) }
+  :: d_step { G.move ->
 #else
-  :: d_step { G.slot == CANCELLING && !IS_OWNER(PEER) && PEER.epoch <= G.epoch && PEER.owned_epoch < G.epoch ->
-       PEER.slot = (PEER.slot == INCOMING -> ABSENT : PEER.slot);
-       PEER.epoch = G.epoch; PEER.name = 0; PEER.batch = (PEER.slot == GIVEN -> PEER.batch : 0);
-       end_move(OWNED) }
+  :: d_step { G.move && !IS_MOVE_COMPLETE && MATCHES_MARKS && CONTAINS(PEER.started, witnessed[1 - index]) ->
+       if
+       :: PEER.import == G.move -> cancel_import(PEER)
+       :: else -> PEER.finished = PEER.finished | BIT(G.move)
+       fi;
+#ifndef BUG_PROMISE_WITHOUT_WITNESS
+       PEER.started = PEER.started | BIT(G.move);
+       witnessed[1 - index] = witnessed[1 - index] | BIT(G.move);
 #endif
+#endif
+       /* It outranks the last batch, which may yet reach a destination that was rolled back. */
+       G.generation = (G.given_generation -> batches[G.batch].generation + 1 : G.generation);
+       end_move() }
+  /* It has completed the move with a batch that this group has lost. */
+  :: d_step { G.move && IS_MOVE_COMPLETE && !(PEER.completed & BIT(G.batch)) ->
+       if
+       :: !G.precedes_recovery -> begin_recovery()
+       :: else -> G.generation = G.generation | G.given_generation; note_lost_handover(); end_move()
+       fi }
 
   /* The destination. */
   :: atomic { batch_count > 0 ->
        select(id : 1 .. LAST_BATCH);
        if
-       :: IS_FOR_THIS_GROUP(id) && (IS_FIRST_BATCH(id) || IS_NEXT_BATCH(id)) -> apply_batch(id)
+       :: IS_NEXT_BATCH(id) ->
+          batches[id].is_applied = 1;
+          G.name = (batches[id].has_name -> batches[id].name : G.name);
+          if
+          :: batches[id].generation ->
+             G.generation = batches[id].generation; G.completed = G.completed | BIT(id);
+             G.finished = G.finished | BIT(batches[id].move); G.import = 0; G.applied = 0
+          :: else -> G.import = batches[id].move; G.applied = id
+          fi
        :: else
        fi;
        id = 0 }
-  /* Any request that the source has redirected activates it. */
-#ifdef BUG_ACTIVATE_WITHOUT_HANDOVER
-  :: d_step { G.slot == INCOMING ->
-#else
-  :: d_step { G.slot == INCOMING && (handovers & BIT(G.batch)) ->
-#endif
-       G.slot = OWNED; G.owned_epoch = G.epoch; G.tenure = NEXT_TENURE; G.batch = 0 }
 
-  /* Requests. A write commits its extent where it was opened, and its name at the owner. */
-  :: d_step { HAS_PUT && IS_OWNER(G) && extent_owner == 2 -> extent_owner = index; G.pending = BIT(NEW_EXTENT) }
-  :: d_step { G.pending && G.slot != FENCED && !(destroyed & BIT(NEW_EXTENT)) ->
-       G.pending = 0; G.live = G.live | BIT(NEW_EXTENT); G.has_committed = 1;
+  /* A change goes to the other group only after OBJECT_MOVED. */
+  :: d_step { !(sent & DELETE_CALLS) || (PEER.redirected & BIT(DELETE_CALL(1 - index))) ->
+       sent = sent | BIT(DELETE_CALL(index)) }
+  :: d_step { IS_UNANSWERED(DELETE_CALL(index)) ->
        if
-       :: IS_WRITABLE(G) -> execute_request(PUT)
-       :: else -> is_forwarded = 1; redirect(PUT)
+       :: IS_OWNER(G) -> execute_call(DELETE_CALL(index), 0)
+       :: else -> G.redirected = G.redirected | BIT(DELETE_CALL(index))
        fi }
-  :: d_step { G.pending -> G.pending = 0 }
-  :: d_step { IS_OWNER(G) && tenures[DELETE] == 0 ->
-       current_tenure[DELETE] = G.tenure; tenures[DELETE] = BIT(G.tenure) }
-  /* A name that returns to the group of its extent shows by its mark that the commit was lost. */
-  :: d_step { is_forwarded && CAN_EXECUTE(PUT) && (index != extent_owner || G.has_committed) ->
-       execute_request(PUT) }
-  :: d_step { CAN_EXECUTE(DELETE) -> execute_request(DELETE) }
-  :: d_step { IS_REDIRECTED(PUT) -> redirect(PUT) }
-  :: d_step { IS_REDIRECTED(DELETE) -> redirect(DELETE) }
+  :: d_step { HAS_PUT && IS_OWNER(G) && extent_owner == NO_GROUP ->
+       extent_owner = index; G.is_write_open = 1; sent = sent | BIT(PUT_CALL) }
+  :: d_step { G.is_write_open && IS_UNANSWERED(OWN_PUT_CALL) && !IS_PUT_ABANDONED && MAY_PUBLISH &&
+              !(destroyed & BIT(NEW_EXTENT)) ->
+       if
+       :: IS_OWNER(G) ->
+          G.is_write_open = 0; G.live = G.live | (index == extent_owner -> BIT(NEW_EXTENT) : 0);
+          execute_call(OWN_PUT_CALL, NEW_EXTENT)
+       :: else -> G.redirected = G.redirected | BIT(OWN_PUT_CALL)
+       fi }
+  /* The three steps of CommitBlocksRequest; the last is above. */
+  :: d_step { (PEER.redirected & BIT(PUT_CALL)) && !(sent & BIT(OPEN_CALL)) ->
+       sent = sent | BIT(OPEN_CALL); G.is_write_open = 1 }
+  :: d_step { index == extent_owner && G.is_write_open && (sent & BIT(OPEN_CALL)) && MAY_PASS_WRITE &&
+              !(destroyed & BIT(NEW_EXTENT)) ->
+       G.is_write_open = 0; G.live = G.live | BIT(NEW_EXTENT); sent = sent | BIT(PASSED_PUT_CALL);
+       G.started = G.started | COMMIT_BLOCKS_ENTRY;
+       witnessed[index] = witnessed[index] | COMMIT_BLOCKS_ENTRY }
+  /* An abort or an expiry. */
+  :: d_step { G.is_write_open ->
+       G.is_write_open = 0;
+       if
+       :: index != extent_owner && !has_recovered ->
+          replaced = replaced | (rolled_back == NO_GROUP -> BIT(NEW_EXTENT) : 0);
+          G.has_aborted = 1; release_extent(NEW_EXTENT)
+       :: else
+       fi }
 
-  /* Releases of foreign extents. The nodes that delete them cannot check the sender's history. */
+  /* The outbox. */
 #ifdef BUG_SEND_RELEASE_WITHOUT_WITNESS
   :: d_step { G.queued -> releases = releases | G.queued; G.queued = 0 }
 #else
-  :: d_step { G.queued && MATCHES_NODES -> releases = releases | G.queued; G.queued = 0 }
+  :: d_step { G.queued && MAY_DELETE -> releases = releases | G.queued; G.queued = 0 }
 #endif
   :: d_step { G.live & releases -> G.live = G.live & ~releases }
 
   /* Nodes delete a file after a tombstone, or after the quarantine of a file without a record. */
-  :: d_step { index == 0 && !(G.live & BIT(1)) && MATCHES_NODES -> destroyed = destroyed | BIT(1) }
-  :: d_step { index == extent_owner && G.has_committed && !(G.live & BIT(NEW_EXTENT)) && MATCHES_NODES ->
-       destroyed = destroyed | BIT(NEW_EXTENT) }
-  /* Within the quarantine a forwarded name expires, and the peer presents the mark that came with it. */
-  :: d_step { index == extent_owner && !G.has_committed && !G.pending && MATCHES_NODES && MATCHES_PEER ->
-       destroyed = destroyed | BIT(NEW_EXTENT); is_forwarded = 0;
-       replaced = replaced | (PEER.executed & BIT(PUT) -> 0 : BIT(NEW_EXTENT)) }
-#ifdef BUG_JUDGE_FOREIGN_FILE
-  :: d_step { extent_owner == 1 - index -> destroyed = destroyed | BIT(NEW_EXTENT) }
-#endif
+  :: d_step { index == 0 && !(G.live & BIT(1)) && MAY_DELETE -> destroyed = destroyed | BIT(1) }
+  :: d_step { index == extent_owner && !(G.live & BIT(NEW_EXTENT)) && !G.is_write_open && MAY_DELETE &&
+              (HAS_COMMITTED || MAY_END_QUARANTINE) -> destroyed = destroyed | BIT(NEW_EXTENT) }
 
 #if ROLLBACKS
-  :: d_step { saved_index == 2 && rolled_back == 2 -> saved_index = index; copy_group(G, saved) }
-  :: d_step { saved_index == index -> copy_group(saved, G); rolled_back = index; saved_index = 2;
+  :: d_step { saved_index == NO_GROUP && rolled_back == NO_GROUP -> saved_index = index; copy_group(G, saved) }
+  :: d_step { saved_index == index -> copy_group(saved, G); rolled_back = index; saved_index = NO_GROUP;
        copy_group(unused, saved) }
+  /* A mark reveals the rollback, or it was a restore. */
+  :: d_step { rolled_back == index && !has_recovered -> begin_recovery() }
+  :: d_step { IS_OUTRANKED && !G.is_superseded ->
+       note_lost_handover();
+       if
+       :: !is_frozen -> begin_recovery()
+       :: else
+       fi }
+  :: d_step { G.is_superseded && !is_frozen && G.move == 0 && MATCHES_MARKS ->
+       G.is_superseded = 0; G.generation = 0; G.name = 0 }
 #endif
   od
 }
 
+#define LACKS_BLOCK(index) (IS_OWNER(groups[index]) && groups[index].name != 0 && \
+  !(groups[OWNER_OF(groups[index].name)].live & BIT(groups[index].name)))
+
+#ifdef BUG_UNFREEZE_WITHOUT_MOVED_NAMES
+#define HAS_ALL_BLOCKS true
+#else
+#define HAS_ALL_BLOCKS (!LACKS_BLOCK(0) && !LACKS_BLOCK(1))
+#endif
+#ifdef BUG_UNFREEZE_DURING_MOVE
+#define HAS_NO_MOVE true
+#else
+#define HAS_NO_MOVE (groups[0].move == 0 && groups[1].move == 0)
+#endif
+
+active proctype Fsck() {
+  do
+  :: d_step { is_frozen && IS_OWNER(groups[0]) != IS_OWNER(groups[1]) && HAS_ALL_BLOCKS && HAS_NO_MOVE ->
+       is_frozen = 0 }
+  od
+}
+
 #define NEEDS_DESTROYED_FILE(index) (rolled_back != index && IS_OWNER(groups[index]) && \
-  (destroyed & ~(rolled_back == 2 -> 0 : replaced) & BIT(groups[index].name)))
-#define IS_STALE(index) (rolled_back == 2 && IS_OWNER(groups[index]) && groups[index].name != value)
-#define IS_HANDED_OVER(index) (groups[index].slot == INCOMING && (handovers & BIT(groups[index].batch)))
-#define KNOWN_EXTENTS(index) (groups[index].held | groups[index].queued | \
-  (IS_OWNER(groups[index]) || IS_HANDED_OVER(index) -> BIT(groups[index].name) : 0))
+  (destroyed & ~(rolled_back == NO_GROUP -> 0 : replaced) & BIT(groups[index].name)))
+#define IS_STALE(index) (IS_OWNER(groups[index]) && groups[index].name != value)
+#define KNOWN_EXTENTS(index) (groups[index].held | groups[index].held_longer | groups[index].queued | \
+  (groups[index].generation || groups[index].given_generation -> BIT(groups[index].name) : 0) | \
+  (groups[index].is_write_open -> BIT(NEW_EXTENT) : 0))
 
 active proctype Monitor() {
   atomic {
-    groups[0].slot = OWNED; groups[0].name = 1; groups[0].live = BIT(1);
+    groups[0].generation = 1; groups[0].name = 1; groups[0].live = BIT(1);
     run Member(0); run Member(1)
   }
   if
   /* No group causes the loss of a file that the other one needs. */
   :: d_step { NEEDS_DESTROYED_FILE(0) || NEEDS_DESTROYED_FILE(1) -> assert(false) }
-  /* Without a rollback: one owner, whose reads are linearizable, and no extent leaks. */
-  :: d_step { IS_STALE(0) || IS_STALE(1) -> assert(false) }
-  :: d_step { rolled_back == 2 && IS_OWNER(groups[0]) && IS_OWNER(groups[1]) -> assert(false) }
-  :: d_step { rolled_back == 2 && !IS_OWNER(groups[0]) && !IS_OWNER(groups[1]) &&
-              !IS_HANDED_OVER(0) && !IS_HANDED_OVER(1) -> assert(false) }
-  :: d_step { rolled_back == 2 && !CONTAINS(KNOWN_EXTENTS(0) | KNOWN_EXTENTS(1) | releases |
-              (executed & BIT(PUT) -> 0 : BIT(NEW_EXTENT)), groups[0].live | groups[1].live) -> assert(false) }
+  /* Without a rollback: one owner or a handover, linearizable reads, and no extent leaks. */
+  :: d_step { rolled_back == NO_GROUP && (IS_STALE(0) || IS_STALE(1)) -> assert(false) }
+  :: d_step { rolled_back == NO_GROUP && IS_OWNER(groups[0]) && IS_OWNER(groups[1]) -> assert(false) }
+  :: d_step { rolled_back == NO_GROUP && !IS_OWNER(groups[0]) && !IS_OWNER(groups[1]) &&
+              !groups[0].given_generation && !groups[1].given_generation -> assert(false) }
+  :: d_step { rolled_back == NO_GROUP && (is_frozen ||
+              !CONTAINS(KNOWN_EXTENTS(0) | KNOWN_EXTENTS(1) | releases, groups[0].live | groups[1].live)) ->
+       assert(false) }
 #ifdef REACH_MOVE_BACK
-  :: d_step { groups[0].slot == OWNED && groups[0].owned_epoch == 2 && groups[0].name == NEW_EXTENT -> assert(false) }
+  :: d_step { groups[0].completed && groups[0].name == NEW_EXTENT -> assert(false) }
 #endif
 #ifdef REACH_FOREIGN_DELETE
-  :: d_step { (releases & destroyed) && rolled_back == 2 -> assert(false) }
+  :: d_step { (releases & destroyed) && rolled_back == NO_GROUP -> assert(false) }
 #endif
-#ifdef REACH_TWO_OWNERS_AFTER_ROLLBACK
-  :: d_step { IS_OWNER(groups[0]) && IS_OWNER(groups[1]) -> assert(false) }
+#ifdef REACH_PASSED_WRITE
+  :: d_step { (executed & BIT(PASSED_PUT_CALL)) && rolled_back == NO_GROUP -> assert(false) }
+#endif
+#ifdef REACH_UNFREEZE_AFTER_TWO_OWNERS
+  :: d_step { has_recovered && !is_frozen && groups[0].is_superseded -> assert(false) }
 #endif
   fi
 }

@@ -39,9 +39,9 @@ Task<absl::Status> SlotMover::RunMoveStep() {
     move = state.Find<proto::OutgoingMove>(metadata::kOutgoingMoveKey);
     return move ? metadata::MakeImportRequest(state, *move) : proto::ImportNamesRequest();
   };
-  CO_ASSIGN_OR_RETURN(proto::ImportNamesRequest request, co_await writer_.Read(read_request));
+  CO_ASSIGN_OR_RETURN(const proto::ImportNamesRequest request, co_await writer_.Read(read_request));
   if (!move) co_return co_await writer_.RunStep(metadata::StartMove);
-  const absl::Status status = co_await SendRequest(*move, std::move(request));
+  const absl::Status status = co_await SendRequest(*move, request);
   if (const std::string cause(status.message()); cause != move->delay_cause()) {
     if (!status.ok()) spdlog::warn("the move of slots is delayed: {}", cause);
     CO_RETURN_IF_ERROR(co_await writer_.RunStep([cause](Transaction& state) {
@@ -53,14 +53,20 @@ Task<absl::Status> SlotMover::RunMoveStep() {
 }
 
 Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
-                                          proto::ImportNamesRequest request) {
-  const std::string previous_batch_id = request.previous_batch_id();
-  CO_ASSIGN_OR_RETURN(const proto::ImportNamesResponse response,
-                      co_await writer_.Call(move.destination_group(), std::move(request)));
+                                          const proto::ImportNamesRequest& request) {
+  const GroupId destination = move.destination_group();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await writer_.Call(destination, request));
+  if (response.state() == proto::ImportNamesResponse::CANCELLED) {
+    // Before it repeats that answer, the destination has the root witness it.
+    CO_ASSIGN_OR_RETURN(const auto repetition, co_await writer_.Call(destination, request));
+    if (repetition.state() != response.state()) {
+      co_return absl::UnavailableError("the destination has forgotten a cancellation");
+    }
+  }
   const bool is_applied = response.batch_id() == move.batch_id();
   if (response.state() == proto::ImportNamesResponse::COPYING) {
     if (is_applied) co_return co_await StoreNextBatch(move);
-    if (response.batch_id() == previous_batch_id) {
+    if (response.batch_id() == request.previous_batch_id()) {
       co_return absl::UnavailableError("the destination is removing earlier names of the slots");
     }
   }

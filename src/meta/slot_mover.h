@@ -27,7 +27,7 @@ class SlotMover {
 
   Task<absl::Status> RunMoveStep();
   Task<absl::Status> SendRequest(const proto::OutgoingMove& move,
-                                 proto::ImportNamesRequest request);
+                                 const proto::ImportNamesRequest& request);
   // The destination has applied the stored batch of `move`.
   Task<absl::Status> StoreNextBatch(const proto::OutgoingMove& move);
   Task<absl::Status> AdvanceWitnessRound(const proto::OutgoingMove& move);

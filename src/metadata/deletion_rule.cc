@@ -198,7 +198,8 @@ void DiscardUnknownFile(Transaction& state, NodeId node_id, const std::string& c
 }
 
 bool EndQuarantines(Transaction& state) {
-  if (state.AreDeletesFrozen()) return false;
+  // The destination of a move may have names from entries that a rollback has lost.
+  if (state.AreDeletesFrozen() || state.Contains(kOutgoingMoveKey)) return false;
   std::vector<proto::CopyRecord> files =
       PopQuarantineEntries(state, GetQuarantineCutoffUnixMs(state), kMaxEndedQuarantines);
   for (const proto::CopyRecord& file : files) {

@@ -73,7 +73,7 @@ void CloseOperation(Transaction& state, proto::OperationRecord& operation,
   if (operation.copy_count() > 0) ReleaseListedCopies(state, operation, is_orphaned);
   // A rollback may have lost the commit, whose name can be in yet another group by now.
   if (final_state == proto::OPERATION_ABORTED && !operation.foreign_extents().empty() &&
-      !(MayHaveLostEntries(state, operation) && IsRecoveryRecent(state))) {
+      !OverlapsFreeze(state, operation)) {
     QueueUnconfirmedExtents(state, operation.foreign_extents(), /*since_unix_ms=*/0);
   }
   operation.clear_foreign_extents();
@@ -95,6 +95,12 @@ absl::StatusOr<proto::OperationRecord> LoadOperation(const Reader& state,
       state.GetOrDefault<proto::OperationRecord>(MakeKey(Table::kOperation, operation_id));
   operation.set_operation_id(operation_id);
   return operation;
+}
+
+bool OverlapsFreeze(const Reader& state, const proto::OperationRecord& operation) {
+  return state.AreDeletesFrozen() ||
+         operation.stored_at_unix_ms() <=
+             state.GetOrDefault<proto::ClusterRecord>(kClusterKey).unfrozen_at_unix_ms();
 }
 
 absl::Status ListCopy(Transaction& state, proto::OperationRecord& operation, NodeId node_id,

@@ -19,6 +19,10 @@ inline bool IsFinished(const proto::OperationRecord& operation) {
          operation.state() == proto::OPERATION_ABORTED;
 }
 
+// Returns whether deletes are frozen, or have been since `operation` was last stored. True for one
+// that was never stored.
+bool OverlapsFreeze(const Reader& state, const proto::OperationRecord& operation);
+
 // Adds a pending copy to an unfinished operation, or binds a reserved one to its node.
 // Idempotent. Follow it with StoreOpenOperation.
 absl::Status ListCopy(Transaction& state, proto::OperationRecord& operation, NodeId node_id,

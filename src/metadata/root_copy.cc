@@ -280,8 +280,8 @@ absl::StatusOr<bool> ApplySyncResponse(Transaction& state, const proto::SyncGrou
       GetOwnFreezeId(state, previous) != request.freeze_id()) {
     return false;
   }
-  ApplySlotResponse(state, request, response);
   FollowRecovery(state, previous, response);
+  ApplySlotResponse(state, request, response);
   ClearOutbox(state, request);
   ApplyEntries(state, response);
   const bool is_complete = std::ranges::none_of(

@@ -37,9 +37,7 @@ absl::Status CheckImportRequest(const Reader& state, const proto::ImportNamesReq
 
 // A change that the source has applied must not reach its names a second time here.
 bool LagsBehindSource(const Reader& state, const proto::RootPosition& source) {
-  const proto::RootPosition own = GetAppliedRootPosition(state);
-  return own.recovery_number() != source.recovery_number() ||
-         own.change_number() < source.change_number();
+  return GetAppliedRootPosition(state).change_number() < source.change_number();
 }
 
 // Returns false if the children of the deleted names need more than one transaction.
@@ -106,6 +104,7 @@ absl::StatusOr<Response> ImportNames(Transaction& state, const proto::ImportName
   RETURN_IF_ERROR(CheckImportRequest(state, request));
   const std::string finished_key = MakeKey(Table::kFinishedImport, request.move_id());
   if (auto finished = state.Find<Response>(finished_key)) {
+    // This also makes the root a witness of a cancellation.
     if (finished->batch_id() != request.batch_id()) state.RequireCurrentRoot();
     return *std::move(finished);
   }
@@ -117,12 +116,16 @@ absl::StatusOr<Response> ImportNames(Transaction& state, const proto::ImportName
   if (!is_known || LagsBehindSource(state, request.root_position())) state.RequireCurrentRoot();
 
   if (request.is_cancellation() || state.AreDeletesFrozen() ||
+      request.root_position().recovery_number() !=
+          GetAppliedRootPosition(state).recovery_number() ||
       (is_known && move->recovery_number() != ReadRecoveryNumber(state))) {
     state.RequireCurrentRoot();
     CancelImports(state, slots, is_this_move);
     response.Clear();
     response.set_state(Response::CANCELLED);
     state.Put(finished_key, response);
+    // The source applies this change, and so becomes a witness of the promise.
+    RecordRootChange(state, /*shared_keys=*/{});
   } else if (response.batch_id() != request.previous_batch_id()) {
     if (response.batch_id() != request.batch_id()) state.RequireCurrentRoot();
     return response;

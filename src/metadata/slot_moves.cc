@@ -217,13 +217,16 @@ absl::Status EndMove(Transaction& state, const proto::OutgoingMove& move,
   if (is_given) {
     state.AddSpaceDeltas(response.space(), -1);
     slots.add_purges()->set_slots(move.slots());
+  } else if (is_complete) {
+    if (IsHandedOver(move)) SetClaims(move, move.generations(), slots);
+    SetSupersededSlots(state, SlotSet(slots.superseded_slots()).Unite(SlotSet(move.slots())),
+                       slots);
   } else if (IsHandedOver(move)) {
-    SetClaims(move, move.generations(), slots);
-  }
-  if (is_complete && !is_given) {
-    NoteLostHandover(state);
-    slots.set_superseded_slots(
-        SlotSet(slots.superseded_slots()).Unite(SlotSet(move.slots())).Encode());
+    // This outranks the last batch, which may yet reach a destination that was rolled back, but no
+    // move after that.
+    SlotValues generations = state.Get<proto::ImportNamesRequest>(kOutgoingBatchKey).generations();
+    for (uint32_t& generation : generations) ++generation;
+    SetClaims(move, generations, slots);
   }
   for (const std::string_view key : {kOutgoingMoveKey, kOutgoingBatchKey, kMovingSlotsKey}) {
     state.Delete(std::string(key));

@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "metadata/handlers.h"
+#include "metadata/recovery.h"
 #include "metadata/release_outbox.h"
 #include "metadata/slot_map.h"
 #include "metadata/slots.h"
 
 namespace stripeline::metadata {
-namespace {
-
-// Holds the time at which slots were last superseded.
-constexpr std::string_view kSupersededTimeKey = "Mslot_superseded";
-
-}  // namespace
 
 proto::SlotState LoadSlotState(const Reader& state) {
   if (auto stored = state.Find<proto::SlotState>(kSlotStateKey)) return *std::move(stored);
@@ -53,7 +48,7 @@ proto::SlotClaims MakeSlotClaims(const proto::SlotState& slots) {
 }
 
 uint32_t GetNextGeneration(const Transaction& state, uint32_t generation) {
-  return std::max(generation + 1, static_cast<uint32_t>(state.now_unix_ms() / 1000));
+  return std::max(generation + 2, static_cast<uint32_t>(state.now_unix_ms() / 1000));
 }
 
 void SetSupersededSlots(Transaction& state, const SlotSet& superseded, proto::SlotState& slots) {
@@ -67,25 +62,13 @@ void SetSupersededSlots(Transaction& state, const SlotSet& superseded, proto::Sl
       generation = GetNextGeneration(state, generation);
     }
   }
-  if (has_served_stale_names) NoteLostHandover(state);
+  if (has_served_stale_names) {
+    // Its deletions since the rollback may have hit names that their owner serves.
+    DiscardQueuedReleases(state);
+    if (!state.AreDeletesFrozen()) BeginRecovery(state.mutable_store(), state.request_id());
+  }
   slots.clear_adopted_slots();
   slots.set_superseded_slots(superseded.empty() ? "" : superseded.Encode());
-}
-
-void NoteLostHandover(Transaction& state) {
-  DiscardQueuedReleases(state);
-  std::string unix_ms;
-  AppendKeyPart(unix_ms, state.now_unix_ms());
-  state.PutBytes(std::string(kSupersededTimeKey), std::move(unix_ms));
-}
-
-absl::Status CheckRequestFollowsRollback(const Transaction& state, int64_t issued_at_unix_ms) {
-  if (state.OwnsAllSlots()) return absl::OkStatus();
-  const auto unix_ms = static_cast<int64_t>(
-      DecodeKeyInteger<uint64_t>(state.store().Get(kSupersededTimeKey).value_or("")));
-  // The second condition is for a cluster time that has gone back.
-  if (issued_at_unix_ms >= unix_ms || unix_ms > state.now_unix_ms()) return absl::OkStatus();
-  return absl::UnavailableError("a rollback may have lost the result of this request");
 }
 
 bool AreSlotsUnused(const proto::SlotState& state, const SlotSet& slots) {

@@ -21,20 +21,12 @@ void StoreSlotState(Transaction& state, proto::SlotState& slots);
 SlotSet GetClaimedSlots(const proto::SlotState& slots);
 proto::SlotClaims MakeSlotClaims(const proto::SlotState& slots);
 
-// Returns a generation above `generation`. It follows the time, so that a claim of a history that a
-// rollback has lost is below every later one.
+// Returns a generation at least 2 above `generation`. It follows the time, so that a claim of a
+// history that a rollback has lost is below every later one.
 uint32_t GetNextGeneration(const Transaction& state, uint32_t generation);
 
 // Takes over the root's verdict on the claims in `slots`, which the caller then stores.
 void SetSupersededSlots(Transaction& state, const SlotSet& superseded, proto::SlotState& slots);
-
-// Call it when this group learns that a rollback has lost its handover of slots. Its deletions
-// since may have hit names that their new owner serves, so it discards the queued releases.
-void NoteLostHandover(Transaction& state);
-
-// Returns Unavailable for a request that precedes NoteLostHandover. The lost entries may have run
-// it, so OBJECT_MOVED would have it run twice, and release the extents that it has published.
-absl::Status CheckRequestFollowsRollback(const Transaction& state, int64_t issued_at_unix_ms);
 
 // Returns whether `slots` are free of claims, of incoming moves and of names that await a purge.
 bool AreSlotsUnused(const proto::SlotState& state, const SlotSet& slots);

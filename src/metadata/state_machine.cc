@@ -7,7 +7,6 @@
 #include "metadata/handlers.h"
 #include "metadata/ownership.h"
 #include "metadata/policy.h"
-#include "metadata/slot_state.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -119,7 +118,6 @@ absl::StatusOr<std::string> RunMethod(Transaction& state, const Method& method,
   std::string result_key =
       MakeKey(Table::kResult, request.issued_at_unix_ms(), request.request_id());
   if (std::optional<std::string> result = state.store().Get(result_key)) return *std::move(result);
-  RETURN_IF_ERROR(CheckRequestFollowsRollback(state, request.issued_at_unix_ms()));
   ASSIGN_OR_RETURN(std::string result, method.transaction(state, request));
   state.PutBytes(std::move(result_key), result);
   return result;

@@ -21,6 +21,8 @@
 #include "metadata/policy.h"
 #include "metadata/recovery.h"
 #include "metadata/root_changes.h"
+#include "metadata/slots.h"
+#include "proto/slot_records.pb.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -34,6 +36,15 @@ absl::StatusOr<proto::OperationRecord> LoadUnfinishedWrite(const Reader& state,
                      " is not an open write: state=", proto::OperationState_Name(write.state())));
   }
   return write;
+}
+
+// fsck does not see the extents of a write that passes between groups. And a rollback may have lost
+// its commit, whose name has moved, so that a repetition would release the extents that it names.
+absl::Status CheckWriteMayPass(const Reader& state, const proto::OperationRecord& write) {
+  if (!OverlapsFreeze(state, write)) return absl::OkStatus();
+  return absl::AbortedError(
+      absl::StrCat("write_id=", EncodeHex(write.operation_id()),
+                   " is unknown, or has met both a moved slot and a recovery of the metadata"));
 }
 
 // Returns whether a reconcile has found `length` bytes of the pending `copy` on the disk since the
@@ -216,6 +227,12 @@ absl::StatusOr<proto::ObjectChangeResponse> PublishWrite(Transaction& state,
   std::optional<proto::OperationRecord> write;
   if (!request.write_id().empty() || !request.blocks().empty()) {
     ASSIGN_OR_RETURN(write, LoadUnfinishedWrite(state, request.write_id()));
+    // Without its record, the object would lack the foreign extents.
+    const bool is_unknown = write->state() != proto::OPERATION_OPEN && request.blocks().empty() &&
+                            state.Contains(kOwnedSlotsKey);
+    if (is_unknown || !write->foreign_extents().empty()) {
+      RETURN_IF_ERROR(CheckWriteMayPass(state, *write));
+    }
   }
   RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
   if (auto conflict = FindWriteConflict(state, request)) return *conflict;
@@ -252,6 +269,13 @@ absl::StatusOr<proto::MetaAck> CommitBlocks(Transaction& state,
                                             const proto::CommitBlocksRequest& request) {
   ASSIGN_OR_RETURN(proto::OperationRecord write, LoadUnfinishedWrite(state, request.write_id()));
   RETURN_IF_ERROR(CheckWrittenBlocks(state, request));
+  RETURN_IF_ERROR(CheckWriteMayPass(state, write));
+  // If the destination has completed another handover, this group was rolled back.
+  const auto move = state.GetOrDefault<proto::OutgoingMove>(kOutgoingMoveKey);
+  if (!move.generations().empty() &&
+      SlotSet(move.slots()).Contains(GetKeySlot(request.bucket(), request.key()))) {
+    return absl::UnavailableError("the handover of the key's slot is not complete");
+  }
   // See ApplyReleases.
   for (const proto::WrittenBlock& block : request.blocks()) {
     RETURN_IF_ERROR(LoadUnfinishedWrite(state, block.block_id()).status());

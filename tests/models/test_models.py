@@ -45,8 +45,8 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
         ("bucket_deletion", "DEFAULT_BOUNDS"),
         ("copy_intent", "DEFAULT_BOUNDS"),
         ("slot_move", "DEFAULT_BOUNDS"),
-        ("slot_move", "HAS_PUT=0 LAST_EPOCH=3 LAST_BATCH=3"),
-        ("slot_move", "ROLLBACKS=0 LAST_EPOCH=3 LAST_BATCH=4"),
+        ("slot_move", "HAS_PUT=0 LAST_MOVE=2 LAST_BATCH=4"),
+        ("slot_move", "ROLLBACKS=0 LAST_MOVE=3 LAST_BATCH=5"),
         ("guard", "LAST_GENERATION=2"),
         ("guard", "MAX_DAMAGED_DISKS=1"),
         ("guard", "LAST_GENERATION=2 REQUIRE_ALL_VOTERS"),
@@ -55,7 +55,7 @@ def verify_model(model: str, directory: Path, *macros: str) -> str:
         ("guard", "LAST_GENERATION=2 REPLACED_VOTERS=2"),
         ("guard", "MAX_DAMAGED_DISKS=0 REPLACED_VOTERS=1"),
         pytest.param("guard", "DEFAULT_BOUNDS", marks=FULL_CHECK),
-        pytest.param("slot_move", "LAST_EPOCH=3 LAST_BATCH=3", marks=FULL_CHECK),
+        pytest.param("slot_move", "LAST_MOVE=2 LAST_BATCH=4", marks=FULL_CHECK),
     ],
 )
 def test_model_holds(model: str, bounds: str, tmp_path: Path) -> None:

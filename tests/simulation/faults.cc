@@ -43,27 +43,6 @@ void CrashFor(World& world, Process& process, Duration duration) {
   world.timeline.Schedule(duration, [&process] { process.Restart(); });
 }
 
-void InjectProcessFault(World& world) {
-  Process& process = DrawProcess(world);
-  const Duration duration = DrawFaultDuration(world);
-  const TimePoint end_time = world.timeline.now() + duration;
-  switch (world.timeline.random().DrawIndex(5)) {
-    case 0:
-    case 1:
-      world.Count("fault_crash");
-      return CrashFor(world, process, duration);
-    case 2:
-      world.Count("fault_pause");
-      return process.Pause(duration);
-    case 3:
-      process.cannot_receive_until = end_time;
-      [[fallthrough]];
-    default:
-      world.Count("fault_partition");
-      process.cannot_send_until = end_time;
-  }
-}
-
 void InjectPowerLoss(World& world) {
   const bool is_whole_cluster = world.timeline.DrawChance(0.3);
   world.Count(is_whole_cluster ? "fault_cluster_power_loss" : "fault_rack_power_loss");
@@ -150,6 +129,26 @@ void ScheduleMessageFaults(World& world) {
 
 }  // namespace
 
+void InjectProcessFault(World& world, Process& process) {
+  const Duration duration = DrawFaultDuration(world);
+  const TimePoint end_time = world.timeline.now() + duration;
+  switch (world.timeline.random().DrawIndex(5)) {
+    case 0:
+    case 1:
+      world.Count("fault_crash");
+      return CrashFor(world, process, duration);
+    case 2:
+      world.Count("fault_pause");
+      return process.Pause(duration);
+    case 3:
+      process.cannot_receive_until = end_time;
+      [[fallthrough]];
+    default:
+      world.Count("fault_partition");
+      process.cannot_send_until = end_time;
+  }
+}
+
 void ScheduleFaults(World& world) {
   ScheduleMessageFaults(world);
   SeededRandom& random = world.timeline.random();
@@ -160,7 +159,7 @@ void ScheduleFaults(World& world) {
     const double draw = random.DrawFraction();
     const NodeId failing_disk = DrawElement(world, failing_disks);
     const auto inject = [&world, draw, failing_disk, drained_node] {
-      if (draw < 0.6) return InjectProcessFault(world);
+      if (draw < 0.6) return InjectProcessFault(world, DrawProcess(world));
       if (draw < 0.88) return InjectDiskFault(world, failing_disk);
       if (draw < 0.96) return InjectPowerLoss(world);
       StartDrain(world, drained_node);

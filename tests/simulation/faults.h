@@ -8,4 +8,7 @@ namespace stripeline::simulation {
 // Any number of processes may be down at once, but at most two nodes ever lose synced data.
 void ScheduleFaults(World& world);
 
+// Crashes, pauses or cuts off `process` for a while.
+void InjectProcessFault(World& world, Process& process);
+
 }  // namespace stripeline::simulation

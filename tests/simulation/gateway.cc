@@ -26,7 +26,7 @@ Task<void> Gateway::Run() {
                                   .metrics = gateway::GatewayMetrics(metrics)};
   while (!(co_await shared.meta.LoadSlotMap()).ok()) co_await Sleep(100ms);
   co_await shared.cluster.Start(world_.config.nodes.size());
-  Spawn(shared.main_executor, shared.meta.FollowNewGroups(shared.cluster.watcher()));
+  Spawn(shared.meta.FollowNewGroups(shared.cluster.watcher()));
   gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);
   backend_ = &backend;
@@ -50,7 +50,8 @@ Task<void> Gateway::RunCustomer(int customer) {
   }
   // Some customers delete most of their keys, which leads to compaction.
   const double delete_probability = timeline().random().DrawFraction();
-  const Duration max_pause = timeline().DrawDuration(500ms, 6s);
+  // A handover is short, and must meet writes.
+  const Duration max_pause = timeline().DrawDuration(500ms, 6s) / (world_.has_moves ? 3 : 1);
   co_await SleepBetween({}, 5s);
   while (timeline().now() < world_.fault_end_time) {
     const std::string key = MakeKey(customer, timeline().random().DrawIndex(GetKeyCount()));
@@ -74,7 +75,8 @@ Task<void> Gateway::PutObject(std::string key) {
   destination.set_bucket(kBucket);
   destination.set_key(key);
   const std::string md5 = RawId::Generate().ToBytes();
-  const bool is_multipart = world_.has_rollbacks && timeline().DrawChance(0.2);
+  const bool is_multipart =
+      (world_.has_rollbacks || world_.has_moves) && timeline().DrawChance(0.2);
   if (is_multipart) {
     proto::CreateUploadRequest upload;
     upload.set_bucket(kBucket);
@@ -130,7 +132,9 @@ Task<absl::Status> Gateway::ReadObject(std::string key) {
   request.set_bucket(kBucket);
   request.set_key(key);
   request.set_max_block_count(gateway::kBlockLookupCount);
+  const size_t change_count = world_.invariants->GetChangeCount(key);
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await backend_->LookUpObject(request));
+  world_.invariants->CheckLookup(key, change_count, lookup.object().etag());
   if (lookup.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
   gateway::ObjectReader reader(*backend_, lookup, 0, lookup.object().size());
   std::string bytes;

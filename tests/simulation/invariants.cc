@@ -4,12 +4,14 @@
 #include <numeric>
 
 #include "metadata/block_copies.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "proto/archiver.pb.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
+#include "tests/simulation/move_invariants.h"
 #include "tests/simulation/node.h"
 #include "tests/support/reference_encoder.h"
 
@@ -99,12 +101,27 @@ void Invariants::BeginChange(const std::string& key, const std::string& etag) {
 void Invariants::AcknowledgeChange(const std::string& key, const std::string& etag) {
   if (!etag.empty()) world_.loss_invariant->RecordAcknowledgement(etag);
   std::multiset<std::string>& pending = pending_changes_[key];
-  if (world_.GetKeyOwner(kBucket, key).has_rolled_back() || !pending.contains(etag)) return;
+  if (MayHaveLostChanges(key) || !pending.contains(etag)) return;
   pending.erase(pending.find(etag));
   // Only a delete of an absent key may have written nothing.
   if (!etag.empty() || !was_absent_[key]) {
     world_.Fail("acknowledged change did not take effect: key=" + key);
   }
+}
+
+bool Invariants::MayHaveLostChanges(const std::string& key) const {
+  return world_.has_moves ? world_.first_rollback_time.has_value()
+                          : world_.GetKeyOwner(kBucket, key).has_rolled_back();
+}
+
+void Invariants::CheckLookup(const std::string& key, size_t change_count, const std::string& etag) {
+  const std::vector<std::string>& etags = etag_histories_[key];
+  const auto first = etags.begin() + static_cast<ptrdiff_t>(std::max<size_t>(change_count, 1) - 1);
+  if (MayHaveLostChanges(key) || (change_count == 0 && etag.empty()) ||
+      std::find(first, etags.end(), etag) != etags.end()) {
+    return;
+  }
+  world_.Fail("a lookup is stale: key=" + key);
 }
 
 void Invariants::RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable) {
@@ -133,7 +150,7 @@ void Invariants::CheckTransaction(GroupId group, const Reader& before,
   }
   const std::string object_prefix = metadata::MakeObjectKey(kBucket, "");
   for (const auto& [key, value] : after.writes()) {
-    if (key.starts_with(object_prefix))
+    if (key.starts_with(object_prefix) && metadata::OwnsName(before, key))
       CheckObject(before, state, key.substr(object_prefix.size()));
     if (key.front() == static_cast<char>(Table::kTombstone) && value && !before.Contains(key)) {
       CheckTombstone(state, metadata::ParseRecord<proto::CopyRecord>(*value));
@@ -169,11 +186,12 @@ void Invariants::CheckTransaction(GroupId group, const Reader& before,
 // it forgets the results that make a retry idempotent.
 void Invariants::CheckObject(const Reader& before, const Reader& after, const std::string& key) {
   const std::string etag = GetEtag(after, key);
-  if (world_.GetKeyOwner(kBucket, key).has_rolled_back() || etag == GetEtag(before, key)) return;
+  if (MayHaveLostChanges(key) || etag == GetEtag(before, key)) return;
   std::multiset<std::string>& pending = pending_changes_[key];
   const auto change = pending.find(etag);
   if (change == pending.end()) return world_.Fail("acknowledged write was undone: key=" + key);
   pending.erase(change);
+  etag_histories_[key].push_back(etag);
   if (etag.empty()) was_absent_[key] = true;
 }
 
@@ -286,6 +304,7 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
     world_.Fail("deleted a copy in use: block_id=" + EncodeHex(copy->block_id()));
   }
   world_.loss_invariant->CheckDeletion(node, copy_id);
+  if (world_.has_moves) world_.move_invariants->CheckDeletion(node, copy_id);
 }
 
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {

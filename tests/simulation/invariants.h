@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "metadata/reader.h"
 #include "tests/simulation/world.h"
@@ -27,6 +28,10 @@ class Invariants {
   void BeginChange(const std::string& key, const std::string& etag);
   void AcknowledgeChange(const std::string& key, const std::string& etag);
 
+  // A lookup that began at GetChangeCount(key) == `change_count` has returned `etag`.
+  size_t GetChangeCount(const std::string& key) { return etag_histories_[key].size(); }
+  void CheckLookup(const std::string& key, size_t change_count, const std::string& etag);
+
   // An injected fault has destroyed a file. If `is_detectable`, the node's next reconcile finds it.
   void RecordDestroyedCopy(NodeId node, const std::string& copy_id, bool is_detectable);
 
@@ -41,6 +46,7 @@ class Invariants {
  private:
   std::string FindUnfinishedGroupWork(const metadata::Reader& state, bool is_remainder_excused,
                                       size_t& copy_count) const;
+  bool MayHaveLostChanges(const std::string& key) const;
   void CheckObject(const metadata::Reader& before, const metadata::Reader& after,
                    const std::string& key);
   void CheckBlock(const metadata::Reader& after, const std::optional<proto::BlockRecord>& old_block,
@@ -56,6 +62,8 @@ class Invariants {
   std::map<std::string, std::string> payloads_;  // By block ID.
   // By key: the changes that have begun and have not taken effect.
   std::map<std::string, std::multiset<std::string>> pending_changes_;
+  // By key: its etag after each change.
+  std::map<std::string, std::vector<std::string>> etag_histories_;
   // By key: whether it has been absent at some time since its latest change began.
   std::map<std::string, bool> was_absent_;
   // By copy ID: the last incarnation that may be unaware of the loss.

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "metadata/holes.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
+#include "metadata/objects.h"
 #include "packing/block_origin.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/meta_server.h"
@@ -21,6 +24,15 @@ uint64_t GetLength(const std::map<std::string, uint64_t>& lengths, const std::st
   return entry == lengths.end() ? 0 : entry->second;
 }
 
+bool IsExtentLost(const World& world, const proto::Extent& extent) {
+  const MetaServer& owner = world.GetIdOwner(extent.block_id());
+  const auto block = owner.state().FindCurrentBlock(extent.block_id());
+  return owner.has_rolled_back() &&
+         (!block || !ContainsExtent(MapToOriginal(GetKeptRanges(*block),
+                                                  metadata::ListLiveRanges(owner.state(), *block)),
+                                    extent));
+}
+
 }  // namespace
 
 void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& before,
@@ -30,6 +42,7 @@ void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& bef
     if (value && key == kDeletesFrozenKey) {
       undetected_groups_.erase(group);
     } else if (key.starts_with(metadata::MakeObjectKey(kBucket, ""))) {
+      if (!metadata::OwnsName(before, key)) continue;
       const auto object = value ? metadata::DecodeObject(key, *value) : proto::ObjectRecord();
       const std::optional<std::string> old_value = before.store().Get(key);
       const std::string old_etag = old_value ? metadata::DecodeObject(key, *old_value).etag() : "";
@@ -41,6 +54,11 @@ void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& bef
       entry.extents.assign(object.extents().begin(), object.extents().end());
       entry.is_listed = true;
       entry.may_be_aborted = false;
+      if (world_.has_moves && world_.first_rollback_time) {
+        entry.has_lost_block = std::ranges::any_of(entry.extents, [&](const auto& extent) {
+          return GetOwnerGroup(extent.block_id()) != group && IsExtentLost(world_, extent);
+        });
+      }
     } else if (value && table == Table::kForward) {
       const auto forward = ParseRecord<proto::ForwardRecord>(*value);
       kept_ranges_[key.substr(1)][forward.block_id()] = DecodeRanges(forward.kept_runs()).value();
@@ -72,6 +90,10 @@ void LossInvariant::RecordRollback(const MetaServer& meta, bool is_detected) {
       lost_tombstones_.insert(tombstones_.extract(copy_id));
   }
   for (auto& [etag, object] : objects_) {
+    if (world_.has_moves) {
+      UpdateMovedObject(meta, etag, object);
+      continue;
+    }
     if (object.group != meta.group()) continue;
     const std::string key = metadata::MakeObjectKey(kBucket, object.key);
     const std::optional<std::string> value = meta.store().Get(key);
@@ -87,14 +109,41 @@ void LossInvariant::RecordRollback(const MetaServer& meta, bool is_detected) {
   }
 }
 
+void LossInvariant::UpdateMovedObject(const MetaServer& meta, const std::string& etag,
+                                      Object& object) const {
+  const auto is_listed_in = [&](const MetaServer& group) {
+    const auto listed = metadata::FindObject(group.state(), kBucket, object.key);
+    if (!listed || listed->etag() != etag) return false;
+    // A gateway may have repeated the write with other extents, and released these.
+    object.may_be_aborted |= !std::ranges::equal(
+        listed->extents(), object.extents, {}, &proto::Extent::block_id, &proto::Extent::block_id);
+    return true;
+  };
+  const auto is_in_meta = [&](const proto::Extent& extent) {
+    return GetOwnerGroup(extent.block_id()) == meta.group();
+  };
+  const bool is_in_snapshot = is_listed_in(meta);
+  object.is_listed = is_listed_in(world_.GetKeyOwner(kBucket, object.key));
+  object.has_lost_block |= std::ranges::any_of(
+      object.extents, [&](const proto::Extent& extent) { return IsExtentLost(world_, extent); });
+  if (object.group == meta.group() || std::ranges::any_of(object.extents, is_in_meta)) {
+    object.was_exposed = true;
+    object.may_be_aborted |= !is_in_snapshot && !object.is_acknowledged;
+  }
+}
+
 bool LossInvariant::MayBeUnreadable(const std::string& etag) const {
   const Object& object = objects_.at(etag);
-  if (object.is_deleted || object.may_be_aborted) return true;
+  if (object.is_deleted || object.may_be_aborted || object.has_lost_block) return true;
   const Lengths lengths = AddDecodableBlocks(ListStoredLengths(""));
   return object.was_exposed &&
          std::ranges::any_of(object.extents, [&](const proto::Extent& extent) {
            return HasDiskFault(extent) && !ContainsExtent(extent, lengths);
          });
+}
+
+bool LossInvariant::IsReadable(const proto::BlockRecord& block) const {
+  return GetLength(AddDecodableBlocks(ListStoredLengths("")), block.block_id()) >= block.length();
 }
 
 bool LossInvariant::IsNeeded(const Object& object) const {

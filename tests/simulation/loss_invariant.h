@@ -39,6 +39,8 @@ class LossInvariant {
 
   // Returns whether the metadata may list the object with `etag` although its bytes are gone.
   bool MayBeUnreadable(const std::string& etag) const;
+  // Returns whether the files have, or can decode, all of `block`.
+  bool IsReadable(const proto::BlockRecord& block) const;
   // Returns whether a lost entry has tombstoned `copy_id`, and no block has adopted it since.
   bool HasLostTombstone(const std::string& copy_id) const {
     return lost_tombstones_.contains(copy_id);
@@ -58,12 +60,17 @@ class LossInvariant {
     bool was_exposed = false;
     // A rollback removed it before its acknowledgement, so its gateway may have aborted the write.
     bool may_be_aborted = false;
+    // The group of one of its blocks was rolled back to before that block.
+    bool has_lost_block = false;
   };
   using Lengths = std::map<std::string, uint64_t>;  // By block ID.
 
   bool IsNeeded(const Object& object) const;
+  // For RecordRollback in a schedule with moves, where any group may have the object's name.
+  void UpdateMovedObject(const MetaServer& meta, const std::string& etag, Object& object) const;
   bool IsExposed(const Object& object) const {
-    return !object.is_listed || undetected_groups_.contains(object.group);
+    return !object.is_listed || undetected_groups_.contains(object.group) ||
+           (world_.has_moves && object.was_exposed);
   }
   // Returns how much of each block is in the published files but `excluded_copy_id`.
   Lengths ListStoredLengths(const std::string& excluded_copy_id) const;

@@ -32,6 +32,12 @@ int main(int argc, char** argv) {
       {"remove-intent-without-abort", PlantedBug::kRemoveIntentWithoutAbort},
       {"skip-emptiness-check", PlantedBug::kSkipEmptinessCheck},
       {"list-root-only", PlantedBug::kListRootOnly},
+      {"drop-last-batch", PlantedBug::kDropLastBatch},
+      {"apply-batch-out-of-order", PlantedBug::kApplyBatchOutOfOrder},
+      {"take-back-complete-move", PlantedBug::kTakeBackCompleteMove},
+      {"ignore-slot-coverage", PlantedBug::kIgnoreSlotCoverage},
+      {"drop-foreign-releases", PlantedBug::kDropForeignReleases},
+      {"unfreeze-without-moved-names", PlantedBug::kUnfreezeWithoutMovedNames},
   };
   uint64_t seed = 0;
   stripeline::simulation::ScheduleOptions options;
@@ -40,7 +46,9 @@ int main(int argc, char** argv) {
   app.add_option("seed", seed)->required();
   app.add_option("--bug", options.bug, "Plant a bug")->transform(CLI::CheckedTransformer(bugs));
   app.add_flag("--rollbacks", options.has_rollbacks, "Also restore or roll back the metadata");
-  app.add_option("--groups", options.group_count, "Metadata groups")->check(CLI::Range(1, 8));
+  auto* groups =
+      app.add_option("--groups", options.group_count, "Metadata groups")->check(CLI::Range(1, 8));
+  app.add_flag("--moves", options.has_moves, "Also move slots between the groups")->needs(groups);
   app.add_flag("--verbose", is_verbose, "Print the logs of the roles");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));

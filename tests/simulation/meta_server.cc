@@ -7,6 +7,8 @@
 #include "metalog/identity.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/loss_invariant.h"
+#include "tests/simulation/move_invariants.h"
+#include "tests/simulation/moves.h"
 #include "tests/simulation/namespace_invariants.h"
 #include "tests/simulation/planted_bugs.h"
 
@@ -44,7 +46,10 @@ Duration MetaServer::GetQuarantineDuration() const {
 
 void MetaServer::InitializeStore() {
   metalog::EnsureClusterId(*store_);
-  if (group_ == kRootGroup) metadata::InitializeGroups(*store_, world_.group_count);
+  if (group_ != kRootGroup) return;
+  // As a stored cluster that has got further groups.
+  const bool keeps_all_slots = world_.has_moves && timeline().DrawChance(0.5);
+  metadata::InitializeGroups(*store_, keeps_all_slots ? 1 : world_.group_count);
 }
 
 void MetaServer::RollBack(const Snapshot& snapshot, RollbackKind kind, Duration downtime) {
@@ -156,12 +161,18 @@ absl::Status MetaServer::ApplyTransaction(const TransactionFunction& function) {
   world_.invariants->CheckTransaction(group_, state(), transaction);
   world_.namespace_invariants->CheckTransaction(state(), transaction);
   world_.loss_invariant->RecordTransaction(group_, state(), transaction);
+  const WriteSet writes = world_.has_moves ? transaction.writes() : WriteSet();
+  if (world_.has_moves) {
+    world_.move_invariants->CheckTransaction(group_, state(), transaction);
+    DisturbMoveStep(world_, *this, writes);
+  }
   const bool has_readers = store_.use_count() > 1;
   const auto next = has_readers ? std::make_shared<MemoryKeyValueStore>(*store_)
                                 : std::make_shared<MemoryKeyValueStore>(std::move(*store_));
   transaction.CommitTo(*next);
   store_ = next;
   ++index_;
+  if (world_.has_moves) DisturbMoveStep(world_, *this, writes);
   return absl::OkStatus();
 }
 

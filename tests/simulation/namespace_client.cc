@@ -1,5 +1,6 @@
 #include "tests/simulation/namespace_client.h"
 
+#include "metadata/slots.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/namespace_invariants.h"
 
@@ -19,7 +20,8 @@ Request MakeRequest() {
 std::string DrawKey(World& world) {
   const size_t index = world.timeline.random().DrawIndex(kKeyCount);
   std::string key = absl::StrCat("key", index);
-  while (world.GetKeyOwner(kScratchBucket, key).group() != index % world.group_count) key += 'x';
+  while (GetKeySlot(kScratchBucket, key) % world.group_count != index % world.group_count)
+    key += 'x';
   return key;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "metadata/objects.h"
 #include "tests/simulation/meta_server.h"
@@ -15,7 +16,11 @@ using metadata::Table;
 bool NamespaceInvariants::HasObjects() const {
   const std::string prefix = MakeObjectKey(kScratchBucket, "");
   return std::ranges::any_of(world_.metas, [&](const auto& meta) {
-    return !meta->state().ListKeys(prefix, GetPrefixEnd(prefix), 1).empty();
+    return std::ranges::any_of(
+        meta->state().ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX),
+        [&](const std::string& key) {
+          return &world_.GetKeyOwner(kScratchBucket, key.substr(prefix.size())) == meta.get();
+        });
   });
 }
 
@@ -26,6 +31,7 @@ void NamespaceInvariants::CheckTransaction(const metadata::Reader& before,
   const std::string object_prefix = MakeObjectKey(kScratchBucket, "");
   for (const auto& [key, value] : after.writes()) {
     if (key.starts_with(object_prefix)) {
+      if (!metadata::OwnsName(before, key)) continue;
       if (value) CheckNewObject(metadata::DecodeObject(key, *value));
       if (value.has_value() != before.Contains(key))
         ++change_counts_[key.substr(object_prefix.size())];

@@ -5,12 +5,15 @@
 #include "client/archiver_client.h"
 #include "client/placement_options.h"
 #include "maintenance/fsck.h"
+#include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "metadata/policy.h"
+#include "metadata/slot_map.h"
 #include "proto/archiver.pb.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
+#include "tests/support/metadata_checker.h"
 
 namespace stripeline::simulation {
 namespace {
@@ -32,9 +35,9 @@ bool Operator::has_recovery_work() const {
 
 void Operator::OnStart() {
   Spawn(StartJobsForever());
-  if (!world_.has_rollbacks) return;
+  if (!world_.has_rollbacks && !world_.has_moves) return;
   for (const auto& meta : world_.metas) Spawn(ExpireUploadsForever(*meta));
-  Spawn(RecoverForever());
+  if (world_.has_rollbacks) Spawn(RecoverForever());
 }
 
 Task<void> Operator::StartJobsForever() {
@@ -83,6 +86,8 @@ Task<void> Operator::RecoverForever() {
     for (const auto& meta : world_.metas) {
       if (is_after_faults) DeleteRevivedObjects(*meta);
     }
+    if (world_.has_moves && (is_after_faults || timeline().DrawChance(0.3))) AdoptUnownedSlots();
+    if (world_.has_moves && is_after_faults) ReleaseUnnamedBlocks();
     if (co_await RunFsck() && is_after_faults) has_checked_after_faults_ = true;
   }
 }
@@ -93,11 +98,40 @@ void Operator::DeleteRevivedObjects(MetaServer& meta) {
   meta.store().ScanPrefix(metadata::MakeObjectKey(kBucket, ""),
                           [&](std::string_view key, std::string_view value) {
                             const proto::ObjectRecord object = metadata::DecodeObject(key, value);
-                            if (world_.loss_invariant->MayBeUnreadable(object.etag()))
+                            if (metadata::OwnsName(meta.state(), key) &&
+                                world_.loss_invariant->MayBeUnreadable(object.etag()))
                               request.add_keys(object.key());
                             return true;
                           });
   if (!request.keys().empty()) STRIPELINE_CHECK(meta.RunRequest(request).ok());
+}
+
+void Operator::AdoptUnownedSlots() {
+  proto::AdoptSlotsRequest request;
+  request.set_slots(metadata::LoadSlotMap(world_.root().state()).unowned_slots());
+  MetaServer& meta = *world_.metas[timeline().random().DrawIndex(world_.group_count)];
+  if (request.slots().empty() || !meta.is_up()) return;
+  if (meta.RunRequest(request).ok()) world_.Count("slots_adopted");
+}
+
+void Operator::ReleaseUnnamedBlocks() {
+  std::set<std::string> named_ids;
+  for (const auto& meta : world_.metas) {
+    for (const proto::Extent& extent : metadata::ListNamedExtents(meta->state())) {
+      named_ids.insert(extent.block_id());
+    }
+  }
+  for (const auto& meta : world_.metas) {
+    proto::ApplyReleasesRequest request;
+    for (const auto& block : meta->state().List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+      if (block.piece_index() >= 10 || block.deleted() ||
+          named_ids.contains(GetOriginalId(block)) || world_.loss_invariant->IsReadable(block))
+        continue;
+      request.add_records()->add_block_ids(GetOriginalId(block));
+      world_.Count("unnamed_block");
+    }
+    STRIPELINE_CHECK(meta->RunRequest(request).ok());
+  }
 }
 
 Task<bool> Operator::RunFsck() {

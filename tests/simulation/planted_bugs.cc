@@ -4,6 +4,8 @@
 
 #include "coding/fingerprint.h"
 #include "leases/lease_timing.h"
+#include "metadata/slot_state.h"
+#include "metadata/slots.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
@@ -66,9 +68,68 @@ void EditBody(proto::MetaRequest& request, Function edit) {
   request.set_body(body.SerializeAsString());
 }
 
+// As EditBody, for the response to `request`.
+template <typename Request, typename Function>
+void EditResponse(const proto::MetaRequest& request, proto::MetaResponse& response, Function edit) {
+  if (!HasMethod<Request>(request)) return;
+  auto body = metadata::ParseRecord<MetaResponseOf<Request>>(response.body());
+  edit(body);
+  response.set_body(body.SerializeAsString());
+}
+
+void ApplyMoveBug(World& world, proto::MetaRequest& request) {
+  if (world.bug == PlantedBug::kDropLastBatch) {
+    EditBody<proto::ImportNamesRequest>(request, [](auto& body) {
+      if (!body.generations().empty()) body.clear_records();
+    });
+  }
+  if (world.bug == PlantedBug::kApplyBatchOutOfOrder) {
+    EditBody<proto::ImportNamesRequest>(request, [&](auto& body) {
+      const proto::SlotState slots =
+          metadata::LoadSlotState(world.metas[request.group_id()]->state());
+      for (const proto::IncomingMove& move : slots.incoming_moves()) {
+        if (move.move_id() == body.move_id())
+          body.set_previous_batch_id(move.progress().batch_id());
+      }
+    });
+  }
+  if (world.bug == PlantedBug::kDropForeignReleases) {
+    EditBody<proto::ApplyReleasesRequest>(request, [](auto& body) { body.Clear(); });
+  }
+}
+
+void ApplyMoveBug(World& world, const proto::MetaRequest& request, proto::MetaResponse& response) {
+  if (world.bug == PlantedBug::kTakeBackCompleteMove) {
+    EditResponse<proto::ImportNamesRequest>(request, response, [](auto& body) {
+      if (body.state() == proto::ImportNamesResponse::COMPLETE) {
+        body.set_state(proto::ImportNamesResponse::CANCELLED);
+      }
+    });
+  }
+  if (world.bug == PlantedBug::kIgnoreSlotCoverage) {
+    EditResponse<proto::ListObjectsRequest>(request, response, [&](auto& body) {
+      const auto is_first = [&](SlotIndex slot) {
+        return slot % world.group_count == request.group_id();
+      };
+      body.set_owned_slots(SlotSet::Select(is_first).Encode());
+    });
+  }
+  if (world.bug == PlantedBug::kUnfreezeWithoutMovedNames) {
+    EditResponse<proto::DumpObjectsRequest>(request, response, [&](auto& body) {
+      const auto is_moved = [&](const proto::ObjectRecord& object) {
+        return !object.extents().empty() &&
+               GetOwnerGroup(object.extents(0).block_id()) != request.group_id();
+      };
+      auto& objects = *body.mutable_objects();
+      objects.erase(std::remove_if(objects.begin(), objects.end(), is_moved), objects.end());
+    });
+  }
+}
+
 }  // namespace
 
 void ApplyPlantedBug(World& world, proto::MetaRequest& request) {
+  ApplyMoveBug(world, request);
   if (world.bug == PlantedBug::kRetryAsNewRequest)
     request.set_request_id(RawId::Generate().ToBytes());
   if (world.bug == PlantedBug::kNeverPurgeCopies)
@@ -101,6 +162,7 @@ void ApplyPlantedBug(World& world, proto::MetaRequest& request) {
 
 void ApplyPlantedBug(World& world, const proto::MetaRequest& request,
                      proto::MetaResponse& response) {
+  ApplyMoveBug(world, request, response);
   if (world.bug == PlantedBug::kSkipEmptinessCheck &&
       HasMethod<proto::CheckBucketEmptyRequest>(request)) {
     response.clear_body();

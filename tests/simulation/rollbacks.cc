@@ -13,6 +13,8 @@ namespace {
 // The product assumes that no rollback is faster than a gap of heartbeats.
 constexpr Duration kDowntime = HeartbeatHistory::kMaxGap + 500ms;
 constexpr Duration kMaxRestartDelay = 3s;
+constexpr size_t kMaxMoveStepCount = 20;
+constexpr Duration kMaxMoveStepDelay = 25s;
 
 void CrashFor(World& world, Process& process) {
   process.Crash();
@@ -91,18 +93,32 @@ void StartRollbacks(World& world, const Snapshots& snapshot) {
       });
 }
 
+// Takes snapshots now, and goes back to them later.
+void TakeSnapshots(World& world) {
+  const Duration delay = world.timeline.DrawDuration({}, world.timeline.DrawChance(0.3) ? 1s : 10s);
+  world.timeline.Schedule(
+      delay, [&world, snapshot = DrawSnapshots(world)] { StartRollbacks(world, snapshot); });
+}
+
+void ScheduleRollbackToMoveStep(World& world) {
+  const auto skip_count =
+      std::make_shared<int>(world.timeline.random().DrawIndex(kMaxMoveStepCount));
+  world.on_move_step = [&world, skip_count] {
+    if ((*skip_count)-- == 0) TakeSnapshots(world);
+  };
+  world.timeline.Schedule(kMaxMoveStepDelay, [&world, skip_count] {
+    if (std::exchange(*skip_count, -1) >= 0) TakeSnapshots(world);
+  });
+}
+
 }  // namespace
 
 void ScheduleRollbacks(World& world) {
   Timeline& timeline = world.timeline;
+  if (world.has_moves && timeline.DrawChance(0.75)) return ScheduleRollbackToMoveStep(world);
   // Most writes are open in the first seconds.
   const Duration snapshot_delay = timeline.DrawDuration(100ms, timeline.DrawChance(0.5) ? 3s : 12s);
-  timeline.Schedule(snapshot_delay, [&world] {
-    const Duration delay =
-        world.timeline.DrawDuration({}, world.timeline.DrawChance(0.3) ? 1s : 10s);
-    world.timeline.Schedule(
-        delay, [&world, snapshot = DrawSnapshots(world)] { StartRollbacks(world, snapshot); });
-  });
+  timeline.Schedule(snapshot_delay, [&world] { TakeSnapshots(world); });
 }
 
 }  // namespace stripeline::simulation

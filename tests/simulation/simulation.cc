@@ -8,6 +8,7 @@
 #include "metadata/slots.h"
 #include "net/rpc_status.h"
 #include "proto/archiver.pb.h"
+#include "proto/slot_records.pb.h"
 #include "tests/simulation/archiver.h"
 #include "tests/simulation/faults.h"
 #include "tests/simulation/gateway.h"
@@ -15,6 +16,8 @@
 #include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
+#include "tests/simulation/move_invariants.h"
+#include "tests/simulation/moves.h"
 #include "tests/simulation/namespace_invariants.h"
 #include "tests/simulation/node.h"
 #include "tests/simulation/operator.h"
@@ -30,6 +33,8 @@ constexpr Duration kMinFaultPhase = 6s;
 constexpr Duration kMaxFaultPhase = 20s;
 // Added to the fault phase of a schedule with rollbacks.
 constexpr Duration kRollbackPhase = 22s;
+// Added to that of a schedule with moves, and to its quarantine after a rollback.
+constexpr Duration kMovePhase = 20s;
 // Short, so that unknown files are deleted within a schedule.
 constexpr Duration kShortQuarantine = 2s;
 // Outlasts the faults and the operator's fsck after them.
@@ -135,11 +140,16 @@ void RunUntilConverged(World& world) {
   while (world.outcome.violation.empty()) {
     world.timeline.RunUntil(world.timeline.now() + 1s);
     if (world.timeline.now() < world.fault_end_time + kMaxMessageDelay) continue;
-    const std::string unfinished_work =
-        world.cluster_operator->has_recovery_work()
-            ? "fsck does not pass"
-            : world.invariants->FindUnfinishedWork(/*is_last_check=*/world.timeline.now() >=
-                                                   deadline);
+    std::string unfinished_work;
+    if (world.cluster_operator->has_recovery_work()) {
+      unfinished_work = "fsck does not pass";
+    } else if (world.has_moves) {
+      unfinished_work = world.move_invariants->FindUnfinishedWork();
+    }
+    if (unfinished_work.empty()) {
+      unfinished_work =
+          world.invariants->FindUnfinishedWork(/*is_last_check=*/world.timeline.now() >= deadline);
+    }
     if (unfinished_work.empty()) return;
     if (world.timeline.now() < deadline) continue;
     world.Fail("no convergence: " + unfinished_work);
@@ -160,15 +170,18 @@ World::World(uint64_t seed, const ScheduleOptions& options)
     : group_count(options.group_count),
       bug(options.bug),
       has_rollbacks(options.has_rollbacks),
-      quarantine_duration(has_rollbacks ? kRollbackQuarantine : kShortQuarantine),
+      has_moves(options.has_moves),
+      quarantine_duration(has_rollbacks ? kRollbackQuarantine + (has_moves ? kMovePhase : 0s)
+                                        : kShortQuarantine),
       timeline(seed),
       topology(DrawTopology(timeline.random())),
       config(DrawConfig(topology, group_count, timeline.random())),
       fault_end_time(timeline.now() + timeline.DrawDuration(kMinFaultPhase, kMaxFaultPhase) +
-                     (has_rollbacks ? kRollbackPhase : 0s)),
+                     (has_rollbacks ? kRollbackPhase : 0s) + (has_moves ? kMovePhase : 0s)),
       invariants(std::make_unique<Invariants>(*this)),
       lease_invariants(std::make_unique<LeaseInvariants>(*this)),
       loss_invariant(std::make_unique<LossInvariant>(*this)),
+      move_invariants(std::make_unique<MoveInvariants>(*this)),
       namespace_invariants(std::make_unique<NamespaceInvariants>(*this)),
       cluster_operator(std::make_unique<Operator>(*this)) {
   instance = this;
@@ -193,8 +206,23 @@ World::~World() = default;
 World& World::GetInstance() { return *instance; }
 
 MetaServer& World::GetKeyOwner(std::string_view bucket, std::string_view key) const {
-  static const proto::SlotMap kSlotMap = MakeEvenSlotMap(group_count);
-  return *metas[GetSlotGroup(kSlotMap, GetKeySlot(bucket, key))];
+  const SlotIndex slot = GetKeySlot(bucket, key);
+  if (!has_moves) return *metas[slot % group_count];
+  MetaServer* source = &root();
+  for (const auto& meta : metas) {
+    const metadata::Reader state = meta->state();
+    if (state.Contains(metadata::kOwnedSlotsKey) && state.OwnsKey(bucket, key)) return *meta;
+    const auto move = state.GetOrDefault<proto::OutgoingMove>(metadata::kOutgoingMoveKey);
+    if (!SlotSet(move.slots()).Contains(slot)) continue;
+    // An earlier source may have yet to learn that its move is complete.
+    const std::string finished_key =
+        metadata::MakeKey(metadata::Table::kFinishedImport, move.move_id());
+    const auto result =
+        metas[move.destination_group()]->state().GetOrDefault<proto::ImportNamesResponse>(
+            finished_key);
+    if (result.state() != proto::ImportNamesResponse::COMPLETE) source = meta.get();
+  }
+  return *source;
 }
 
 Task<void> World::FailOnReturn(Task<absl::Status> task) {
@@ -216,11 +244,15 @@ Outcome RunSchedule(uint64_t seed, const ScheduleOptions& options) {
   StartCluster(world);
   ScheduleFaults(world);
   if (world.has_rollbacks) ScheduleRollbacks(world);
+  if (world.has_moves) ScheduleMoves(world);
   RunUntilConverged(world);
   ReadAllObjects(world);
+  // A rollback loses releases that another group has sent, and so leaves unused bytes.
+  metadata::OtherGroups others{.allows_unused_bytes = world.has_moves && world.has_rollbacks};
+  for (const auto& meta : world.metas) others.stores.push_back(&meta->store());
   for (const auto& meta : world.metas) {
     const std::string inconsistency =
-        metadata::ConsistencyChecker(meta->store()).FindInconsistency();
+        metadata::ConsistencyChecker(meta->store(), others).FindInconsistency();
     if (!inconsistency.empty()) world.Fail("inconsistent metadata: " + inconsistency);
   }
   world.namespace_invariants->CheckObjectsHaveBucket();

@@ -37,10 +37,18 @@ enum class PlantedBug : uint8_t {
   kRemoveIntentWithoutAbort,  // A writer does not end the copies whose intents it removes.
   kSkipEmptinessCheck,        // A bucket's deletion relies on the listing before it was closed.
   kListRootOnly,
+  // These need moves.
+  kDropLastBatch,  // The changes since the last but one batch are lost.
+  kApplyBatchOutOfOrder,
+  kTakeBackCompleteMove,
+  kIgnoreSlotCoverage,  // A listing takes each answer to cover the group's first slots.
+  kDropForeignReleases,
+  kUnfreezeWithoutMovedNames,  // fsck skips foreign extents. It needs rollbacks too.
 };
 
 struct ScheduleOptions {
   bool has_rollbacks = false;  // The metadata is restored from a backup, or rolled back.
+  bool has_moves = false;      // Slots move between the groups.
   uint32_t group_count = 1;    // Of the metadata.
   PlantedBug bug = PlantedBug::kNone;
 };

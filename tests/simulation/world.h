@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,6 +21,7 @@ class Invariants;
 class LeaseInvariants;
 class LossInvariant;
 class MetaServer;
+class MoveInvariants;
 class NamespaceInvariants;
 class Node;
 class Operator;
@@ -40,11 +42,13 @@ struct World {
 
   MetaServer& root() const { return *metas[kRootGroup]; }
   MetaServer& GetIdOwner(std::string_view id) const { return *metas.at(GetOwnerGroup(id)); }
+  // During a handover, its source.
   MetaServer& GetKeyOwner(std::string_view bucket, std::string_view key) const;
 
   const GroupId group_count;
   const PlantedBug bug;
   const bool has_rollbacks;
+  const bool has_moves;
   const Duration quarantine_duration;
   Timeline timeline;
   Outcome outcome;
@@ -55,12 +59,15 @@ struct World {
   // Until this time the customers write and faults happen.
   TimePoint fault_end_time;
   std::optional<TimePoint> first_rollback_time;
+  // Runs before and after each transaction that starts or ends a move, or changes an owner.
+  std::function<void()> on_move_step;
   // The probability that a node computes a wrong row.
   double bit_flip_probability = 0;
 
   std::unique_ptr<Invariants> invariants;
   std::unique_ptr<LeaseInvariants> lease_invariants;
   std::unique_ptr<LossInvariant> loss_invariant;
+  std::unique_ptr<MoveInvariants> move_invariants;
   std::unique_ptr<NamespaceInvariants> namespace_invariants;
   std::vector<std::unique_ptr<MetaServer>> metas;  // By GroupId.
   std::vector<std::unique_ptr<Node>> nodes;        // By NodeId.

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "metadata/block_copies.h"
 #include "metadata/compaction_index.h"
@@ -19,9 +20,34 @@
 
 namespace stripeline::metadata {
 
+// Returns the extents of the objects, parts and retained objects in a store.
+inline std::vector<proto::Extent> ListNamedExtents(const Reader& state) {
+  std::vector<proto::Extent> extents;
+  const auto add_extents = [&](const auto& record) {
+    extents.insert(extents.end(), record.extents().begin(), record.extents().end());
+  };
+  state.store().ScanPrefix(MakeKey(Table::kObject), [&](auto key, std::string_view value) {
+    add_extents(DecodeObject(key, value));
+    return true;
+  });
+  for (const auto& part : state.List<proto::PartRecord>(MakeKey(Table::kPart))) add_extents(part);
+  for (const auto& retained :
+       state.List<proto::RetainedObjectRecord>(MakeKey(Table::kRetainedObject))) {
+    add_extents(retained.object());
+  }
+  return extents;
+}
+
+// The groups whose names may use the blocks of a store. No slot or release may be on its way.
+struct OtherGroups {
+  std::vector<const KeyValueReader*> stores;  // It may include that store.
+  bool allows_unused_bytes = false;
+};
+
 class ConsistencyChecker {
  public:
-  explicit ConsistencyChecker(const KeyValueReader& store) : state_(store) {}
+  explicit ConsistencyChecker(const KeyValueReader& store, OtherGroups others = {})
+      : state_(store), others_(std::move(others)) {}
 
   // Returns the first inconsistency, or an empty string.
   std::string FindInconsistency() {
@@ -68,20 +94,25 @@ class ConsistencyChecker {
   // Every byte of a data block has one owner or counts as deleted.
   void CheckOwnedBytes(const proto::BlockRecord& block) {
     const auto entry = owned_ranges_.extract(GetOriginalId(block));
-    Expect(static_cast<bool>(entry), "a block has no owner");
-    if (!entry) return;
+    Expect(entry || others_.allows_unused_bytes, "a block has no owner");
     ByteRanges owned;
-    for (const auto& [begin, end] : entry.mapped()) {
+    for (const auto& [begin, end] :
+         entry ? entry.mapped() : decltype(owned_ranges_)::mapped_type()) {
       Expect(owned.empty() || begin >= owned.back().end, "a block's byte has two owners");
       AppendRange(owned, {.begin = begin, .end = end});
     }
-    const auto current = state_.FindCurrentBlock(entry.key()).value_or(proto::BlockRecord());
+    const auto current =
+        state_.FindCurrentBlock(GetOriginalId(block)).value_or(proto::BlockRecord());
     Expect(current.block_id() == block.block_id(), "extents are forwarded to another block");
-    Expect(owned == MapToOriginal(GetKeptRanges(current), ListLiveRanges(state_, block)),
+    const ByteRanges live = MapToOriginal(GetKeptRanges(current), ListLiveRanges(state_, block));
+    const auto is_live = [&](const ByteRange& range) {
+      return FindStoredOffset(live, range.begin, range.end - range.begin).has_value();
+    };
+    Expect(others_.allows_unused_bytes ? std::ranges::all_of(owned, is_live) : owned == live,
            "a block's holes are not its bytes without an owner");
-    Expect(SumLengths(owned) + block.deleted_bytes() == GetDataLength(block),
+    Expect(SumLengths(live) + block.deleted_bytes() == GetDataLength(block),
            "a block's length is not its owned and its deleted bytes");
-    if (block.has_origin()) ExpectKey(Table::kForward, entry.key());
+    if (block.has_origin()) ExpectKey(Table::kForward, GetOriginalId(block));
     const std::string prefix = MakeKey(Table::kHoles, block.block_id());
     for (const std::string& key : state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX)) {
       expected_keys_[Table::kHoles].insert(key);
@@ -106,7 +137,6 @@ class ConsistencyChecker {
         count += 1;
         bytes += static_cast<int64_t>(object.size());
       }
-      for (const proto::Extent& extent : object.extents()) AddOwner(extent);
       return true;
     });
     state_.store().ScanPrefix(MakeKey(Table::kBucketUsage), [&](auto key, std::string_view value) {
@@ -123,10 +153,15 @@ class ConsistencyChecker {
          state_.List<proto::RetainedObjectRecord>(MakeKey(Table::kRetainedObject))) {
       Count("retained_object_count", 1);
       Count("retained_object_bytes", retained.object().size());
-      for (const proto::Extent& extent : retained.object().extents()) AddOwner(extent);
     }
-    for (const auto& part : state_.List<proto::PartRecord>(MakeKey(Table::kPart))) {
-      for (const proto::Extent& extent : part.extents()) AddOwner(extent);
+    std::set<const KeyValueReader*> stores(others_.stores.begin(), others_.stores.end());
+    stores.insert(&state_.store());
+    for (const KeyValueReader* store : stores) {
+      for (const proto::Extent& extent : ListNamedExtents(Reader(*store))) {
+        if (stores.size() == 1 || GetOwnerGroup(extent.block_id()) == state_.GetGroup()) {
+          AddOwner(extent);
+        }
+      }
     }
     for (const auto& release : state_.List<proto::ReleaseRecord>(MakeKey(Table::kRelease))) {
       for (const std::string& block_id : release.block_ids()) {
@@ -326,6 +361,7 @@ class ConsistencyChecker {
   }
 
   Reader state_;
+  OtherGroups others_;
   std::string inconsistency_;
   // Begin and end offsets, by block ID.
   std::map<std::string, std::multiset<std::pair<uint64_t, uint64_t>>> owned_ranges_;
