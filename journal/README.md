@@ -101,6 +101,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [The gateway and metadata groups](gateway-groups.md)
 - [One job over all metadata groups](jobs-across-groups.md)
 - [Eight metadata groups against one](scaling-of-groups.md)
+- [Growth while serving: clients and operators](growth-while-serving.md)
 - [One metadata group: reads beside writes](reads-beside-writes.md)
 - [One metadata group under sustained writes](metadata-at-size.md)
 

@@ -34,7 +34,7 @@ limited. A copy counts for its destination's group only.
 - `/health` failed after 10 s without the root, and a load balancer would have dropped every gateway. Any group's answer now counts.
 
 A gateway still cannot start without the root. Its view of the nodes stands still meanwhile, so it learns of a dead node only from its own requests.
-A test then killed all three holders of a long PUT's first block, and the PUT returned 200; with the root it gets 503. That is open. The gateway could read a byte of each
+A test then killed all three holders of a long PUT's first block, and the PUT returned 200; with the root it gets 503. The gateway now [reads a byte](growth-while-serving.md#dead-holders-while-the-root-is-down) of each
 earlier block before it commits with a stale view.
 
 ## Found on the way

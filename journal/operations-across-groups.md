@@ -62,7 +62,4 @@ Both leave a marker that must stop other changes: an intent on the source key, o
 My first workload could not catch the planted bug `remove-intent-without-abort`, for two reasons. Its four keys all hashed to one of two groups. And a copy committed sooner than
 any writer could pass it, until it got the delay of a packed write.
 
-## For moving slots
-
-`MetaGroups::Call` and `GetKeyGroup` are the only users of the slot map, which is shared between event loops and can be changed in place. Still missing: a repetition after a redirect, the
-slots in the answers of listings and `CheckBucketEmpty`, and the move of a key's intents with its name.
+[growth-while-serving.md](growth-while-serving.md) continues with moving slots.

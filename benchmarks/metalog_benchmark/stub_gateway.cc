@@ -16,14 +16,11 @@ constexpr uint64_t kBlockBytes = 64 * kMiB;
 
 StubGateway::StubGateway(const Executor& executor, const TlsContext& tls,
                          const ClusterConfig& config, const std::vector<proto::NodeRecord>& nodes)
-    : nodes_(nodes), meta_(executor, tls, config) {
-  for (GroupId group = 0; group < meta_.group_count(); ++group) {
-    groups_.emplace_back(executor, meta_.group(group));
-  }
-}
-
-StubGateway::Group& StubGateway::GetGroup(const std::string& key) {
-  return groups_[meta_.GetKeyGroup(kBenchmarkBucket, key)];
+    : nodes_(nodes),
+      meta_(executor, tls, config),
+      foreign_blocks_(executor, meta_, foreign_block_cache_) {
+  meta_.ForEachGroup(
+      [this, executor](GroupId group) { groups_.emplace_back(executor, meta_.group(group)); });
 }
 
 Task<absl::Status> StubGateway::GetObject(const proto::ObjectRecord& expected) {
@@ -32,9 +29,8 @@ Task<absl::Status> StubGateway::GetObject(const proto::ObjectRecord& expected) {
   request.set_key(expected.key());
   request.set_max_block_count(1);
   request.set_allows_partial(true);
-  Group& group = GetGroup(expected.key());
-  CO_ASSIGN_OR_RETURN(const auto found,
-                      co_await group.lookups.LookUp(group.meta, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto found, co_await gateway::LookUpObjectAndBlock(
+                                            meta_, lookups_, foreign_blocks_, std::move(request)));
   const proto::ObjectRecord& object = found.object();
   if (object.key() == expected.key() && object.size() == expected.size() &&
       object.etag() == expected.etag() && found.blocks_size() == 1 &&
@@ -45,7 +41,18 @@ Task<absl::Status> StubGateway::GetObject(const proto::ObjectRecord& expected) {
 }
 
 Task<absl::Status> StubGateway::PutObject(const proto::ObjectRecord& object) {
-  Group& group = GetGroup(object.key());
+  proto::CommitWriteRequest commit;
+  commit.set_bucket(kBenchmarkBucket);
+  commit.set_key(object.key());
+  CO_ASSIGN_OR_RETURN(const auto change,
+                      co_await CommitAtKeyOwner(meta_, commit, [&](GroupId group) {
+                        return PutInGroup(groups_[group], object);
+                      }));
+  if (change.outcome() == proto::OBJECT_OK) co_return absl::OkStatus();
+  co_return absl::InternalError("PutObject: " + change.ShortDebugString());
+}
+
+Task<ChangeResult> StubGateway::PutInGroup(Group& group, const proto::ObjectRecord& object) {
   while (true) {
     CO_ASSIGN_OR_RETURN(proto::CommitAppendsRequest request, co_await AppendObject(group, object));
     absl::StatusOr<proto::CommitAppendsResponse> response;
@@ -62,11 +69,9 @@ Task<absl::Status> StubGateway::PutObject(const proto::ObjectRecord& object) {
       group.block.reset();
     }
     const auto& result = response->results(0);
-    if (!result.has_change() && result.error_code() == 0) continue;
-    if (result.has_change() && result.change().outcome() == proto::OBJECT_OK) break;
-    co_return absl::InternalError("PutObject: " + result.ShortDebugString());
+    if (result.has_change()) co_return result.change();
+    if (result.error_code() != 0) co_return absl::InternalError(result.error_message());
   }
-  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<proto::WrittenBlock>> StubGateway::OpenBlock(MetaClient& meta) {

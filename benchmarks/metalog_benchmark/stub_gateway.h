@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "client/meta_groups.h"
+#include "gateway/storage/foreign_blocks.h"
 #include "gateway/storage/group_committer.h"
-#include "gateway/storage/lookup_batcher.h"
 #include "net/async.h"
 
 namespace stripeline {
@@ -32,13 +32,12 @@ class StubGateway {
         : meta(client), committer(executor, client) {}
 
     MetaClient& meta;
-    gateway::LookupBatcher lookups;
     gateway::GroupCommitter committer;
     std::optional<proto::WrittenBlock> block;
     Semaphore block_mutex{1};
   };
 
-  Group& GetGroup(const std::string& key);
+  Task<ChangeResult> PutInGroup(Group& group, const proto::ObjectRecord& object);
   Task<absl::StatusOr<proto::WrittenBlock>> OpenBlock(MetaClient& meta);
   Task<absl::StatusOr<proto::CommitAppendsRequest>> AppendObject(Group& group,
                                                                  const proto::ObjectRecord& object);
@@ -46,6 +45,9 @@ class StubGateway {
   const std::vector<proto::NodeRecord>& nodes_;
   MetaGroups meta_;
   std::deque<Group> groups_;
+  std::vector<gateway::LookupBatcher> lookups_{kMaxGroupCount};
+  gateway::ForeignBlockCache foreign_block_cache_;
+  gateway::ForeignBlockResolver foreign_blocks_;
 };
 
 }  // namespace stripeline

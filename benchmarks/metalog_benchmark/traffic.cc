@@ -19,6 +19,7 @@
 namespace stripeline {
 namespace {
 
+constexpr Duration kGroupPollInterval = 1s;
 constexpr uint64_t kPutsPerReadBack = 100;
 constexpr uint64_t kScatterPrime = 2'147'483'647;
 
@@ -85,6 +86,7 @@ class TrafficThread {
           clients.push_back(RunClient(name, load, operation, gateway));
         }
       };
+      clients.push_back(FollowNewGroups(gateway.meta()));
       add_clients("get", options_.gets, &TrafficThread::GetObject);
       add_clients("put", options_.puts, &TrafficThread::PutObject);
       add_clients("delete", options_.deletes, &TrafficThread::DeleteObjects);
@@ -108,6 +110,13 @@ class TrafficThread {
       if (!status_.ok()) shared_.is_stopped = true;
       shared_.recorder.Record(name, Clock::now() - due_time);
       due_time = load.per_s > 0 ? due_time + FromSeconds(interval_s) : Clock::now();
+    }
+  }
+
+  Task<void> FollowNewGroups(MetaGroups& meta) {
+    while (!shared_.is_stopped && Clock::now() + kGroupPollInterval < shared_.deadline) {
+      co_await Sleep(kGroupPollInterval);
+      (co_await meta.LoadNewGroups(kGroupPollInterval)).IgnoreError();
     }
   }
 
@@ -138,7 +147,7 @@ class TrafficThread {
 
   Task<absl::Status> DeleteObjects(StubGateway& gateway) {
     MetaGroups& meta = gateway.meta();
-    std::vector<proto::DeleteObjectsRequest> parts(meta.group_count());
+    std::vector<proto::DeleteObjectsRequest> parts(kMaxGroupCount);
     proto::LookupObjectRequest lookup;
     lookup.set_bucket(kBenchmarkBucket);
     for (uint32_t count = 0; count < kMaxDeleteKeyCount; ++count) {

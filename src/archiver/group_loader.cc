@@ -19,6 +19,7 @@ using Purpose = SelectionQuery::Purpose;
 // A page is parsed on the event loop, which it should hold for a few milliseconds at most.
 constexpr uint32_t kBlocksPerPage = 4000;
 constexpr uint32_t kEntriesPerSampledPage = 10'000;
+constexpr Duration kListingRetryDelay = 1s;
 
 absl::Status AppendBlock(const proto::BlockRecord& record, GroupId group, double read_rate,
                          Segment& segment) {
@@ -67,12 +68,15 @@ GroupLoader::GroupLoader(GroupMonitor& monitor, GroupId group, const SelectionQu
 }
 
 template <typename Request>
-Task<absl::StatusOr<MetaResponseOf<Request>>> GroupLoader::Call(Request request) {
+Task<absl::StatusOr<MetaResponseOf<Request>>> GroupLoader::Call(Request request,
+                                                                std::optional<GroupId> group) {
   if (query_.stop_token.stop_requested()) {
     co_return absl::CancelledError("the selection was cancelled");
   }
-  if (query_.purpose == Purpose::kJob) co_return co_await monitor_.Call(group_, std::move(request));
-  co_return co_await CallUntilAnswered(monitor_.groups().group(group_), std::move(request));
+  if (query_.purpose == Purpose::kJob)
+    co_return co_await monitor_.Call(group.value_or(group_), std::move(request));
+  co_return co_await CallUntilAnswered(monitor_.groups().group(group.value_or(group_)),
+                                       std::move(request));
 }
 
 Task<absl::Status> GroupLoader::LoadMore(Segment& segment) {
@@ -119,15 +123,44 @@ Task<absl::Status> GroupLoader::MatchPrefix(const proto::SelectColdBlocksRespons
 }
 
 Task<absl::Status> GroupLoader::ListPrefixObjects() {
+  proto::SlotMap slots;
+  if (monitor_.group_count() > 1) {
+    CO_ASSIGN_OR_RETURN(slots, co_await Call(proto::GetSlotMapRequest(), kRootGroup));
+  }
+  if (HaveSlotsMoved(slots)) {
+    SelectionQuery::PrefixListing& listing = *query_.prefix_listing;
+    const Semaphore::Permit lock = co_await listing.lock.Acquire();
+    while (!listing.block_ids) {
+      SlotCoverage coverage;
+      absl::flat_hash_set<std::string> block_ids;
+      for (GroupId group = 0; group < monitor_.group_count(); ++group) {
+        CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group, coverage, block_ids));
+      }
+      if (coverage.IsComplete()) listing.block_ids = std::move(block_ids);
+      if (!coverage.IsComplete()) co_await Sleep(kListingRetryDelay);
+    }
+    for (const std::string& block_id : *listing.block_ids) {
+      if (GetOwnerGroup(block_id) == group_) prefix_block_ids_.insert(block_id);
+    }
+  } else {
+    SlotCoverage coverage;
+    CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group_, coverage, prefix_block_ids_));
+  }
+  has_listed_objects_ = true;
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> GroupLoader::ListPackedBlocks(GroupId group, SlotCoverage& coverage,
+                                                 absl::flat_hash_set<std::string>& block_ids) {
   proto::ListPackedBlocksRequest request;
   request.set_bucket(selection_.bucket());
   request.set_prefix(selection_.prefix());
   do {
-    CO_ASSIGN_OR_RETURN(const auto page, co_await Call(request));
-    prefix_block_ids_.insert(page.block_ids().begin(), page.block_ids().end());
+    CO_ASSIGN_OR_RETURN(const auto page, co_await Call(request, group));
+    coverage.AddAnswer(group, page.owned_slots());
+    block_ids.insert(page.block_ids().begin(), page.block_ids().end());
     request.set_page_token(page.next_page_token());
   } while (!request.page_token().empty());
-  has_listed_objects_ = true;
   co_return absl::OkStatus();
 }
 

@@ -25,6 +25,13 @@ struct SelectionQuery {
   Purpose purpose = Purpose::kJob;
   std::stop_token stop_token;
   bool is_backlog_only = false;  // See BacklogArchiver.
+
+  // After slots have moved, the objects of a block may be in any group. One listing serves all.
+  struct PrefixListing {
+    Semaphore lock{1};
+    std::optional<absl::flat_hash_set<std::string>> block_ids;
+  };
+  std::shared_ptr<PrefixListing> prefix_listing = std::make_shared<PrefixListing>();
 };
 
 // Lists one metadata group's replicated blocks of a selection, from its write-order index. The
@@ -52,10 +59,13 @@ class GroupLoader {
 
  private:
   template <typename Request>
-  Task<absl::StatusOr<MetaResponseOf<Request>>> Call(Request request);
+  Task<absl::StatusOr<MetaResponseOf<Request>>> Call(Request request,
+                                                     std::optional<GroupId> group = {});
   // Completes `prefix_block_ids_` for the blocks of `page`, if possible without listing objects.
   Task<absl::Status> MatchPrefix(const proto::SelectColdBlocksResponse& page);
   Task<absl::Status> ListPrefixObjects();
+  Task<absl::Status> ListPackedBlocks(GroupId group, SlotCoverage& coverage,
+                                      absl::flat_hash_set<std::string>& block_ids);
   bool IsSelected(const proto::BlockRecord& record) const;
   // Replaces the open ones of `records` by their sealed form, or by an empty record if they are
   // gone.

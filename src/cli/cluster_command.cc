@@ -55,7 +55,8 @@ absl::StatusOr<ClusterConfig> LoadOrCreateCluster(const ClusterOptions& options)
       ASSIGN_OR_RETURN(const std::string text, ReadTextFile(config.path, kMaxTomlFileBytes));
       ASSIGN_OR_RETURN(const std::string tables,
                        CreateAdditionalMetaGroups(config, options.shape.meta_group_count));
-      std::cerr << "Note: the new metadata groups own no keys.\n";
+      std::cerr << "Note: the new metadata groups own no keys until `stripeline metadata "
+                   "rebalance`.\n";
       return InitializeCluster(text + tables, config.path, options.directory);
     }
     // A directory from `cluster export` has no CA key.

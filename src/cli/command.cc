@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@
 #include <vector>
 
 #include "base/version.h"
+#include "client/group_discovery.h"
+#include "metadata/method_scope.h"
 #include "net/async.h"
 
 namespace stripeline {
@@ -129,6 +132,11 @@ void SetClientAction(CLI::App& command, std::function<Task<absl::Status>(ClientC
     EventLoop loop;
     ClientContext context{
         .config = std::move(config), .executor = loop.executor(), .tls = *tls, .is_json = *is_json};
+    absl::Status status = loop.Run(action(context));
+    if (!absl::StrContains(status.message(), kMissingGroupsMessage)) return status;
+    // Groups were added before the command or during it. It runs again with them.
+    MetaClient root(context.executor, context.tls, context.config);
+    if (!loop.Run(AddPublishedGroups(root, context.config)).ok()) return status;
     return loop.Run(action(context));
   });
 }

@@ -1,5 +1,8 @@
 // `stripeline metadata`: the state, backup and recovery of the metadata replicas.
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <deque>
 #include <iostream>
@@ -7,14 +10,19 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "cli/command.h"
-#include "client/meta_client.h"
+#include "cli/meta_connection.h"
+#include "cli/metadata_rebalance.h"
+#include "client/group_discovery.h"
 #include "config/files.h"
+#include "metadata/recovery.h"
 #include "metalog/backup.h"
 #include "metalog/identity.h"
 #include "metalog/recovery_quorum.h"
 #include "metalog/voter_calls.h"
+#include "monitoring/group_health.h"
 
 namespace stripeline {
 namespace {
@@ -24,6 +32,7 @@ namespace pb = metalog::pb;
 
 constexpr Duration kForceRecoveryTimeout = 60s;
 constexpr Duration kGroupStatusTimeout = 5s;
+constexpr Duration kSlotClaimTimeout = 30s;
 
 std::string GetVoterState(const pb::MemberStatus& voter,
                           const std::vector<pb::MemberStatus>& voters,
@@ -165,7 +174,36 @@ Task<absl::Status> ForceRecovery(ClientContext& context, std::optional<GroupId> 
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> ConfirmPolicy(ClientContext& context) {
+// A restored root serves the slots that it has since given away, until their owners claim them.
+Task<absl::Status> WaitForSlotClaims(ClientContext& context) {
+  MetaGroups groups(context.executor, context.tls, context.config);
+  if (groups.group_count() == 1) co_return absl::OkStatus();
+  ClusterViewWatcher cluster(context.executor, groups.root());
+  for (const TimePoint deadline = Clock::now() + kSlotClaimTimeout;; co_await Sleep(200ms)) {
+    CO_RETURN_IF_ERROR(co_await cluster.Refresh(kForceRecoveryTimeout));
+    CO_ASSIGN_OR_RETURN(const auto root,
+                        co_await groups.root().Call(proto::GetGroupStatusRequest()));
+    std::set<GroupId> silent_groups;
+    for (GroupId group = 1; group < groups.group_count(); ++group) silent_groups.insert(group);
+    for (const proto::GroupRecord& record : root.groups()) {
+      if (record.position().recovery_number() == GetRecoveryNumber(cluster.view().cluster()))
+        silent_groups.erase(record.group_id());
+    }
+    if (silent_groups.empty()) break;
+    if (Clock::now() < deadline) continue;
+    co_return absl::UnavailableError(absl::StrCat(
+        "the metadata groups ", absl::StrJoin(silent_groups, ", "),
+        " have not reported their slots; start or restore them, or add --without-groups if no slot "
+        "has moved to them since the backup"));
+  }
+  // The backup may predate the directory.
+  CO_ASSIGN_OR_RETURN(const auto map, co_await groups.root().Call(proto::GetSlotMapRequest()));
+  if (!HaveSlotsMoved(map)) co_return absl::OkStatus();
+  co_return co_await PublishGroups(groups.root(), context.config);
+}
+
+Task<absl::Status> ConfirmPolicy(ClientContext& context, bool waits_for_groups) {
+  if (waits_for_groups) CO_RETURN_IF_ERROR(co_await WaitForSlotClaims(context));
   MetaClient meta(context.executor, context.tls, context.config);
   // The voters may still be electing a writer after a forced recovery.
   CO_RETURN_IF_ERROR(
@@ -207,12 +245,33 @@ fs::path FindGroupBackup(const fs::path& directory, GroupId group) {
   return fs::exists(group_directory) ? group_directory : directory;
 }
 
+// Returns whether a group has given or received slots between the probes. Their names could be
+// missing from the backups of both groups.
+bool HaveSlotsMovedBetween(const GroupHealth& before, const GroupHealth& after) {
+  for (size_t group = 0; group < before.size(); ++group) {
+    if (!before[group].ok() || !after[group].ok()) continue;
+    if (before[group]->owned_slots() != after[group]->owned_slots() ||
+        before[group]->moves().outgoing().is_handed_over()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory, fs::path base,
                                 std::optional<GroupId> selected_group) {
   CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups,
                       SelectGroups(context.config, selected_group));
   const bool has_several = groups.size() > 1;
+  MetaConnection connection(context);
+  if (!selected_group) {
+    // The root refuses a configuration that lacks groups. The others need no root for a backup.
+    const absl::Status status = co_await connection.cluster.Refresh(kGroupStatusTimeout);
+    if (absl::StrContains(status.message(), kMissingGroupsMessage)) co_return status;
+  }
+  GroupHealth slots_before;
   if (has_several) {
+    slots_before = co_await ProbeGroups(connection.groups, connection.cluster.view());
     if (fs::exists(directory)) co_return absl::AlreadyExistsError(directory.string() + " exists");
     CO_RETURN_IF_ERROR(CreateDirectories(directory));
   }
@@ -231,6 +290,15 @@ Task<absl::Status> CreateBackup(ClientContext& context, fs::path directory, fs::
     nlohmann::json& entry = has_several ? report["groups"].emplace_back() : report;
     entry = DescribeBackup(*backup);
     entry["group"] = group;
+  }
+  if (has_several &&
+      HaveSlotsMovedBetween(slots_before,
+                            co_await ProbeGroups(connection.groups, connection.cluster.view()))) {
+    std::error_code ignored;
+    fs::remove_all(directory, ignored);
+    co_return absl::AbortedError(
+        "slots moved between the groups' backups, so " + directory.string() +
+        " was removed; repeat the command, or wait for `stripeline metadata rebalance`");
   }
   if (context.is_json && status.ok()) PrintJson(report);
   co_return status;
@@ -296,10 +364,14 @@ void DefineMetadata(CLI::App& root) {
     command->add_option("--group", *selected_group, "Only this metadata group; 0 is the root");
   }
 
-  SetClientAction(
-      *group->add_subcommand(
-          "confirm", "Confirm the keys and shares after a recovery, and resume S3 and archival"),
-      ConfirmPolicy);
+  CLI::App* confirm = group->add_subcommand(
+      "confirm", "Confirm the keys and shares after a recovery, and resume S3 and archival");
+  const CLI::Option* without_groups =
+      confirm->add_flag("--without-groups")->description("Although other groups are down");
+  SetClientAction(*confirm, [without_groups](ClientContext& context) {
+    return ConfirmPolicy(context, without_groups->empty());
+  });
+  DefineSlotCommands(*group);
 }
 
 const CommandRegistration kMetadata(DefineMetadata);

@@ -97,17 +97,6 @@ json DescribeSpace(const proto::SpaceCounters& space) {
   return counters;
 }
 
-json DescribeGroups(const GroupHealth& health) {
-  json groups = json::array();
-  for (const auto& space : health) {
-    groups.push_back({{"id", groups.size()},
-                      {"state", space.ok() ? "up" : "down"},
-                      {"object_count", space.ok() ? json(space->object_count()) : json()},
-                      {"stripe_count", space.ok() ? json(space->stripe_count()) : json()}});
-  }
-  return groups;
-}
-
 // Returns what remains of an upgrade, or null.
 json DescribeUpgrade(const proto::ClusterView& view) {
   const auto node_count = std::ranges::count_if(view.nodes(), AwaitsManifests);

@@ -2,17 +2,17 @@
 
 namespace stripeline {
 
-proto::GroupDirectory MakeGroupDirectory(const ClusterConfig& config) {
-  proto::GroupDirectory directory;
+Task<absl::Status> PublishGroups(MetaClient& root, const ClusterConfig& config) {
+  proto::PublishGroupsRequest request;
   for (const ProcessConfig& meta : config.metas) {
-    proto::GroupDirectory::Member& member = *directory.add_members();
+    proto::GroupDirectory::Member& member = *request.mutable_directory()->add_members();
     member.set_name(meta.name);
     member.set_host(meta.address.host);
     member.set_port(meta.address.port);
     member.set_group_id(meta.group);
     member.set_is_voter(meta.is_voter);
   }
-  return directory;
+  co_return (co_await root.Call(std::move(request))).status();
 }
 
 Task<absl::StatusOr<std::vector<ProcessConfig>>> FetchPublishedMetas(MetaClient& root,

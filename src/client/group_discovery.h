@@ -7,7 +7,8 @@
 
 namespace stripeline {
 
-proto::GroupDirectory MakeGroupDirectory(const ClusterConfig& config);
+// Stores the metas of `config` as the directory.
+Task<absl::Status> PublishGroups(MetaClient& root, const ClusterConfig& config);
 
 // Returns the members of the groups from `first_group` on that the root has published.
 Task<absl::StatusOr<std::vector<ProcessConfig>>> FetchPublishedMetas(

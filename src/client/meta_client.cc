@@ -377,7 +377,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
 MetaClient::MetaClient(const Executor& executor, TlsContext tls, const ClusterConfig& config,
                        GroupId group)
     : group_(group),
-      group_count_(config.GetMetaGroupCount()),
+      group_count_(std::make_shared<std::atomic<GroupId>>(config.GetMetaGroupCount())),
       router_(std::make_shared<Router>(executor, std::move(tls), config, group)) {}
 
 proto::HistoryMark MetaClient::known_mark() const { return router_->known_mark()->Get(); }
@@ -401,7 +401,7 @@ Task<absl::Status> MetaClient::Invoke(const google::protobuf::Message& request,
   call->should_relay = ShouldRelay(request);
   call->request.set_method(request.GetDescriptor()->name());
   call->request.set_group_id(group_);
-  call->request.set_group_count(group_count_);
+  call->request.set_group_count(*group_count_);
   call->request.set_needs_all_groups(needs_all_groups_);
   call->request.set_body(request.SerializeAsString());
   if (call->request.ByteSizeLong() > kMaxRpcMessageBytes) {

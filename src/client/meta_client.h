@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -81,6 +82,10 @@ class MetaClient {
   GroupId group() const { return group_; }
   // The root then refuses this client if it has published a group that the configuration lacks.
   void RequireAllGroups() { needs_all_groups_ = true; }
+  // For a process that learns of groups. Requests carry the count.
+  void ShareGroupCount(std::shared_ptr<const std::atomic<GroupId>> group_count) {
+    group_count_ = std::move(group_count);
+  }
 
   // The latest log entry that the writer has reported. Each call to the writer carries it, so that
   // metadata that has gone back in time freezes deletes (metadata/history.h).
@@ -97,7 +102,7 @@ class MetaClient {
   class Router;
 
   GroupId group_;
-  GroupId group_count_;
+  std::shared_ptr<const std::atomic<GroupId>> group_count_;
   bool needs_all_groups_ = false;
   std::shared_ptr<Router> router_;
   std::function<void()> on_mark_lost_ = [] {};

@@ -40,6 +40,7 @@ void MetaGroups::CreateClients(GroupId group_count) {
     MetaClient& client = clients_.emplace_back(executor_, tls_, state_->config, group);
     if (group == state_->marks.size()) state_->marks.push_back(client.shared_mark());
     client.set_shared_mark(state_->marks[group]);
+    client.ShareGroupCount({state_, &state_->group_count});
   }
 }
 
@@ -132,9 +133,11 @@ std::vector<uint32_t> MetaGroups::CountSlots() const {
 
 void MetaGroups::ShareState(const MetaGroups& other) {
   state_ = other.state_;
+  // The root's client keeps its address, because callers refer to it.
   while (clients_.size() > 1) clients_.pop_back();
   const std::scoped_lock lock(state_->mutex);
   root().set_shared_mark(state_->marks.front());
+  root().ShareGroupCount({state_, &state_->group_count});
 }
 
 }  // namespace stripeline

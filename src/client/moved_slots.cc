@@ -17,15 +17,6 @@ constexpr Duration kMaxPollInterval = 50ms;
 constexpr int kRoundsPerRootPoll = 8;
 constexpr Duration kRootPollTimeout = 200ms;
 
-bool HasSlot(std::string_view slot_set, SlotIndex slot) {
-  return slot / CHAR_BIT < slot_set.size() &&
-         ((slot_set[slot / CHAR_BIT] >> (slot % CHAR_BIT)) & 1) != 0;
-}
-
-bool IsClaimedBy(const proto::SlotMap& map, SlotIndex slot, GroupId group) {
-  return GetSlotGroup(map, slot) == group && !HasSlot(map.unowned_slots(), slot);
-}
-
 std::vector<SlotIndex> ListKeySlots(const proto::DeleteObjectsRequest& request) {
   std::vector<SlotIndex> slots;
   for (const std::string& key : request.keys()) slots.push_back(GetKeySlot(request.bucket(), key));
@@ -109,9 +100,7 @@ class WriteCommit {
     request.set_key(commit_.key());
     request.mutable_blocks()->Swap(commit_.mutable_blocks());
     commit_.set_write_id(open_.write_id());
-    proto::MetaAck response;
-    co_return co_await groups_.group(source).Invoke(request, response, MetaMethodKind::kRecorded,
-                                                    kDefaultMetaTimeout);
+    co_return (co_await groups_.group(source).Call(std::move(request))).status();
   }
 
   MetaGroups& groups_;
@@ -136,8 +125,9 @@ Task<absl::Status> FindSlotOwners(MetaGroups& groups, std::vector<SlotIndex> slo
     }
     for (const auto& [group, group_slots] : slots_by_group) {
       CO_ASSIGN_OR_RETURN(const auto map, co_await groups.ReloadSlotMap(group));
+      const SlotSet unowned(map->unowned_slots());
       for (const SlotIndex slot : group_slots) {
-        if (!IsClaimedBy(*map, slot, group)) slots.push_back(slot);
+        if (GetSlotGroup(*map, slot) != group || unowned.Contains(slot)) slots.push_back(slot);
       }
     }
     if (slots.empty()) co_return absl::OkStatus();
@@ -179,26 +169,48 @@ Task<ChangeResult> CommitAtKeyOwner(MetaGroups& groups, proto::CommitWriteReques
   co_return co_await WriteCommit(groups, commit).Run(send);
 }
 
+Task<absl::StatusOr<SlotCoverage>> FetchSlotCoverage(MetaGroups& groups) {
+  SlotCoverage coverage;
+  for (GroupId group = 0;
+       const auto& status : co_await groups.CallAll(proto::GetGroupStatusRequest())) {
+    CO_RETURN_IF_ERROR(AddContext(status.status(), absl::StrCat("group ", group)));
+    coverage.AddAnswer(group++, status->owned_slots());
+  }
+  co_return coverage;
+}
+
+bool HaveSlotsMoved(const proto::SlotMap& map) {
+  if (map.groups().empty()) return false;
+  const proto::SlotMap initial = MakeEvenSlotMap(std::ranges::max(map.groups()) + 1);
+  return !map.target_groups().empty() || !map.unowned_slots().empty() ||
+         !std::ranges::equal(map.groups(), initial.groups());
+}
+
 void SlotCoverage::AddAnswer(GroupId group, std::string_view owned_slots) {
-  Slots slots;
-  if (owned_slots.empty() && group == kRootGroup) slots.set();
-  for (SlotIndex slot = 0; slot < kSlotCount && !owned_slots.empty(); ++slot) {
-    slots[slot] = HasSlot(owned_slots, slot);
-  }
-  if (const auto [first, is_new] = slots_by_group_.emplace(group, slots); is_new) {
-    doubtful_ |= covered_ & slots;
-    covered_ |= slots;
-  } else {
-    doubtful_ |= first->second ^ slots;
-  }
+  const SlotSet slots =
+      owned_slots.empty() && group == kRootGroup ? SlotSet::MakeFull() : SlotSet(owned_slots);
+  const auto [first, is_new] = slots_by_group_.emplace(group, slots);
+  if (is_new || first->second == slots) return;
+  changed_ = SlotSet::Select([&, &earlier = first->second](SlotIndex slot) {
+    return changed_.Contains(slot) || earlier.Contains(slot) != slots.Contains(slot);
+  });
 }
 
 std::vector<SlotIndex> SlotCoverage::ListDoubtfulSlots() const {
   std::vector<SlotIndex> slots;
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
-    if (doubtful_[slot] || !covered_[slot]) slots.push_back(slot);
+    const auto has_slot = [&](const auto& entry) { return entry.second.Contains(slot); };
+    if (changed_.Contains(slot) || std::ranges::count_if(slots_by_group_, has_slot) != 1)
+      slots.push_back(slot);
   }
   return slots;
+}
+
+bool SlotCoverage::IsComplete() const {
+  // Every listing of a single group takes this path.
+  if (slots_by_group_.size() == 1)
+    return changed_.empty() && slots_by_group_.begin()->second == SlotSet::MakeFull();
+  return ListDoubtfulSlots().empty();
 }
 
 }  // namespace stripeline

@@ -3,7 +3,6 @@
 // The client's side of moving slots. A change goes to another group only after OBJECT_MOVED, which
 // promises that the first never executes it. See journal/growth-while-serving.md.
 
-#include <bitset>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -49,14 +48,18 @@ class SlotCoverage {
 
   // Returns the slots that no group has answered for, or several, or one group at times.
   std::vector<SlotIndex> ListDoubtfulSlots() const;
-  bool IsComplete() const { return (doubtful_ | ~covered_).none(); }
+  bool IsComplete() const;
+  bool operator==(const SlotCoverage&) const = default;
 
  private:
-  using Slots = std::bitset<kSlotCount>;
-
-  std::map<GroupId, Slots> slots_by_group_;
-  Slots covered_;
-  Slots doubtful_;
+  std::map<GroupId, SlotSet> slots_by_group_;  // Of each one's first answer.
+  SlotSet changed_;
 };
+
+// Returns the first error of a group, if any.
+Task<absl::StatusOr<SlotCoverage>> FetchSlotCoverage(MetaGroups& groups);
+
+// Returns whether names may refer to the blocks of other groups. `map` is the root's.
+bool HaveSlotsMoved(const proto::SlotMap& map);
 
 }  // namespace stripeline

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kReconcileTimeout = 30s;
 constexpr Duration kProgressStoreInterval = 10s;
+constexpr const char* kMovedSlotsAdvice = "slots moved during the check; run fsck again";
 
 // A new writer presumes a node alive until its first heartbeat is overdue. The copies on a dead one
 // would count as readable meanwhile, and nothing would be adopted or rebuilt in their place. Those
@@ -29,6 +30,45 @@ Task<absl::Status> WaitForNodes(ClusterViewWatcher& cluster) {
   while (std::ranges::any_of(cluster.view().nodes(), is_pending)) {
     co_await Sleep(200ms);
     CO_RETURN_IF_ERROR(co_await cluster.Refresh());
+  }
+  co_return absl::OkStatus();
+}
+
+// A restored group has forgotten which of its blocks the other groups had released. Their files are
+// gone, and no object is left whose deletion would end the problem. Readable ones stay, because
+// uploads and retained objects are not listed.
+Task<absl::Status> ReleaseUnusedLostBlocks(FsckContext& context) {
+  if (context.lost_block_ids.empty() || !context.options.report_to_meta ||
+      context.report.is_resumed || context.cluster.view().cluster().deletes_frozen()) {
+    co_return absl::OkStatus();
+  }
+  CO_ASSIGN_OR_RETURN(const auto map, co_await context.meta.Call(proto::GetSlotMapRequest()));
+  if (!HaveSlotsMoved(map)) co_return absl::OkStatus();
+  for (const std::string& block_id : context.lost_block_ids) {
+    if (context.used_damaged_block_ids.contains(block_id)) continue;
+    proto::ApplyReleasesRequest request;
+    request.add_records()->add_block_ids(block_id);
+    CO_RETURN_IF_ERROR((co_await context.GetOwner(block_id).Call(std::move(request))).status());
+  }
+  co_return absl::OkStatus();
+}
+
+// Checks the records, and that each slot had one owner throughout. The objects of a slot that moves
+// meanwhile may be in neither group's listing.
+Task<absl::Status> CheckRecordsOfAllSlots(FsckContext& context) {
+  if (context.meta.group_count() == 1) co_return co_await CheckRecords(context);
+  CO_ASSIGN_OR_RETURN(const SlotCoverage before, co_await FetchSlotCoverage(context.meta));
+  CO_RETURN_IF_ERROR(co_await CheckRecords(context));
+  CO_ASSIGN_OR_RETURN(const SlotCoverage after, co_await FetchSlotCoverage(context.meta));
+  if (after == before && after.IsComplete()) co_return co_await ReleaseUnusedLostBlocks(context);
+  if (after == before && context.cluster.view().cluster().deletes_frozen()) {
+    context.report.AddProblem(
+        kUnownedSlots,
+        absl::StrCat("slot_count=", after.ListDoubtfulSlots().size(),
+                     ": a restored group lacks slots that it had received; restore a later backup "
+                     "of it, or also the group that gave them, or run `metadata adopt-slots`"));
+  } else {
+    context.report.AddProblem(kMovedSlots, kMovedSlotsAdvice);
   }
   co_return absl::OkStatus();
 }
@@ -54,13 +94,25 @@ Task<absl::Status> CheckCluster(FsckContext& context, const ClusterConfig& confi
                         co_await VerifyChangedBlocks(context, context.protected_block_ids));
     if (has_bad_copy)
       context.report.AddProblem(kFailedRebuild, "a source has proved to be corrupt");
-    CO_RETURN_IF_ERROR(co_await CheckChangedRecords(context));
-  } else {
-    CO_RETURN_IF_ERROR(co_await CheckRecords(context));
   }
+  bool checks_all_records = context.options.scope != FsckScope::kChanges;
+  if (!checks_all_records && context.meta.group_count() > 1) {
+    // Only the names of the other groups show which blocks a restored one has forgotten.
+    CO_ASSIGN_OR_RETURN(const auto map, co_await context.meta.Call(proto::GetSlotMapRequest()));
+    checks_all_records = HaveSlotsMoved(map);
+  }
+  CO_RETURN_IF_ERROR(co_await (checks_all_records ? CheckRecordsOfAllSlots(context)
+                                                  : CheckChangedRecords(context)));
 
   const FsckOptions& options = context.options;
   if (!cluster.deletes_frozen() || !options.report_to_meta) co_return absl::OkStatus();
+  if (context.meta.group_count() > 1) {
+    // A recovery cancels each move, which may already have been completed in the lost history.
+    for (const auto& status : co_await context.meta.CallAll(proto::GetGroupStatusRequest())) {
+      CO_RETURN_IF_ERROR(status.status());
+      if (status->moves().has_outgoing()) context.report.AddProblem(kMovedSlots, kMovedSlotsAdvice);
+    }
+  }
   if (options.force_unfreeze) {
     CO_ASSIGN_OR_RETURN(const auto refusal,
                         co_await FindUnfreezeRefusal(context, config, options.accept_data_loss,
@@ -88,7 +140,9 @@ Task<absl::Status> CheckClusterResumably(FsckContext& context, const ClusterConf
   }
   MetaClient& root = context.meta.root();
   const std::string name = options.scope == FsckScope::kFull ? "fsck" : "fsck-quick";
-  const std::string run_key = absl::StrCat("report_to_meta=", options.report_to_meta,
+  CO_ASSIGN_OR_RETURN(const auto slots, co_await root.Call(proto::GetSlotMapRequest()));
+  const std::string run_key = absl::StrCat("slot_map=", ComputeCrc32c(slots.SerializeAsString()),
+                                           " ", "report_to_meta=", options.report_to_meta,
                                            " group_count=", context.meta.group_count(),
                                            " recovery_number=", GetRecoveryNumber(cluster));
   proto::FsckProgress stored;

@@ -78,6 +78,9 @@ struct FsckContext {
   // For FsckScope::kChanges: the blocks whose listed copies have been read or found absent.
   std::set<std::string> changed_block_ids;
   bool has_unreadable_block = false;  // One of them that objects use.
+  // Of CheckRecords: unreadable data blocks whose copies are all damaged, and those with objects.
+  std::set<std::string> lost_block_ids;
+  std::set<std::string> used_damaged_block_ids;
 };
 
 inline bool IsDiskChecked(const FsckContext& context, NodeId node, DiskIndex disk_index) {

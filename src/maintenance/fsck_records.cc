@@ -22,7 +22,13 @@ struct RecordCheck {
   FsckContext& context;
   MarginVerifier& margins;
   FsckReport& report;
+  GroupId group = kRootGroup;  // That lists the objects.
 };
+
+bool AreAllCopiesDamaged(const proto::BlockRecord& block) {
+  return std::ranges::count(block.copies(), proto::COPY_DAMAGED, &proto::BlockCopy::state) ==
+         block.copies_size();
+}
 
 Task<void> CheckMargin(RecordCheck& check, const ProtectionGroup& group) {
   const int full_margin = group.stripe ? kParityPieceCount : kLiveReplicaCount - 1;
@@ -35,6 +41,12 @@ Task<void> CheckMargin(RecordCheck& check, const ProtectionGroup& group) {
                     absl::CHexEscape(group.blocks.front().key()), "\"");
   }
   check.report.AddProblem((margin < 0 ? "unreadable_" : "degraded_") + unit, detail);
+  for (const proto::BlockRecord& block : group.blocks) {
+    if (margin < 0 && !block.deleted() && block.piece_index() < kDataPieceCount &&
+        AreAllCopiesDamaged(block)) {
+      check.context.lost_block_ids.insert(block.block_id());
+    }
+  }
 }
 
 absl::Status CheckPlacement(const RecordCheck& check, const ProtectionGroup& group) {
@@ -160,6 +172,8 @@ Task<absl::Status> CheckExtents(RecordCheck& check, const std::string& bucket,
   CO_ASSIGN_OR_RETURN(const ByteRanges stored_ranges, DecodeRanges(block.live_runs()));
   // By the offsets of extents. Empty if the block is unknown.
   const ByteRanges live_ranges = MapToOriginal(GetKeptRanges(block.block()), stored_ranges);
+  if (AreAllCopiesDamaged(block.block()))
+    check.context.used_damaged_block_ids.insert(block.block().block_id());
   bool is_unreadable = false;
   if (!live_ranges.empty()) {
     CO_ASSIGN_OR_RETURN(is_unreadable, co_await IsBlockUnreadable(check, block.block()));
@@ -168,6 +182,8 @@ Task<absl::Status> CheckExtents(RecordCheck& check, const std::string& bucket,
     const bool is_broken = !ContainsExtent(live_ranges, *extent);
     if (!is_broken && !is_unreadable) continue;
     const char* kind = is_broken ? "broken_object" : kUnreadableObject;
+    if (is_broken && check.context.GetOwner(extent->block_id()).group() != check.group)
+      kind = kBrokenMovedObject;
     if (!reported.emplace(kind, object).second) continue;
     CO_RETURN_IF_ERROR(co_await ConfirmObjectProblem(check, kind, bucket, object->key(), *extent));
   }
@@ -179,23 +195,28 @@ Task<absl::Status> CheckObjects(RecordCheck& check, const std::string& bucket,
   check.report.object_count += page.objects_size() + page.omitted_count();
   if (page.objects().empty()) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(co_await check.context.cluster.Refresh());
-  std::map<std::string, std::vector<ObjectExtent>> extents;  // By block ID.
+  std::map<std::pair<GroupId, std::string>, std::vector<ObjectExtent>> extents;  // By block.
   for (const proto::ObjectRecord& object : page.objects()) {
-    for (const proto::Extent& extent : object.extents())
-      extents[extent.block_id()].push_back({&object, &extent});
+    for (const proto::Extent& extent : object.extents()) {
+      const GroupId owner = check.context.GetOwner(extent.block_id()).group();
+      extents[{owner, extent.block_id()}].push_back({&object, &extent});
+    }
   }
   ReportedProblems reported;
   for (auto next = extents.begin(); next != extents.end();) {
     proto::LookupLiveRangesRequest request;
-    for (size_t count = 0; count < kMaxLiveRangeLookups && next != extents.end(); ++count, ++next) {
-      request.add_block_ids(next->first);
+    const GroupId owner = next->first.first;
+    for (size_t count = 0;
+         count < kMaxLiveRangeLookups && next != extents.end() && next->first.first == owner;
+         ++count, ++next) {
+      request.add_block_ids(next->first.second);
     }
-    CO_ASSIGN_OR_RETURN(
-        const auto found,
-        co_await FetchLiveRanges(check.context.GetOwner(request.block_ids(0)), request));
+    CO_ASSIGN_OR_RETURN(const auto found,
+                        co_await FetchLiveRanges(check.context.meta.group(owner), request));
     for (int index = 0; index < found.blocks_size(); ++index) {
       CO_RETURN_IF_ERROR(co_await CheckExtents(check, bucket, found.blocks(index),
-                                               extents.at(request.block_ids(index)), reported));
+                                               extents.at({owner, request.block_ids(index)}),
+                                               reported));
     }
   }
   co_return absl::OkStatus();
@@ -287,7 +308,7 @@ Task<absl::Status> CheckRecords(FsckContext& context) {
   for (GroupId group = 0; group < context.meta.group_count(); ++group) {
     groups.push_back(CheckRecordRanges(
         context, group, buckets, [&, group](const RecordRange& range, FsckReport& report) {
-          return CheckRange({context, margins, report}, context.meta.group(group), range);
+          return CheckRange({context, margins, report, group}, context.meta.group(group), range);
         }));
   }
   for (const absl::Status& status : co_await WhenAll(std::move(groups))) CO_RETURN_IF_ERROR(status);

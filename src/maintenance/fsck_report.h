@@ -10,6 +10,9 @@ namespace stripeline {
 // The kind of problem of a lost block whose decoding may succeed when it is repeated.
 inline constexpr const char* kFailedRebuild = "failed_rebuild";
 inline constexpr const char* kUnreadableObject = "unreadable_object";
+inline constexpr const char* kUnownedSlots = "unowned_slots";
+inline constexpr const char* kMovedSlots = "moved_slots";
+inline constexpr const char* kBrokenMovedObject = "broken_moved_object";
 inline constexpr const char* kUnconfirmedFile = "unconfirmed_file";
 
 struct FsckReport {

@@ -177,7 +177,16 @@ Task<absl::StatusOr<Refusal>> FindUnfreezeRefusal(FsckContext& context, const Cl
                                                   std::function<void(size_t)> on_wait) {
   CO_RETURN_IF_ERROR(co_await context.cluster.Refresh());
   Refusal refusal = FindUncheckedStorage(context, config);
+  const auto& problems = context.report.problem_counts;
+  // Only during a freeze can those slots get an owner.
+  if (problems.contains(kUnownedSlots)) refusal = "resolve unowned_slots first";
+  if (problems.contains(kMovedSlots)) refusal = "slots moved during the check; run fsck again";
   if (refusal || accept_data_loss) co_return refusal;
+  if (problems.contains(kBrokenMovedObject)) {
+    co_return "moved objects need bytes that the group of their blocks has no record of; restore a "
+              "later backup of that group, delete each broken_moved_object, or add "
+              "--accept-data-loss";
+  }
   if (context.report.problem_counts.contains(kFailedRebuild)) {
     co_return "lost blocks have yet to be rebuilt; run fsck again, or add --accept-data-loss";
   }

@@ -57,8 +57,7 @@ absl::Status GroupGate::CheckAddressee(const proto::MetaRequest& request) const 
   if (client_count < cluster_count && !IsMethod<proto::SyncGroupRequest>(request) &&
       (request.needs_all_groups() || published_group_count_ < cluster_count)) {
     return absl::FailedPreconditionError(
-        absl::StrFormat("the cluster has %d metadata groups, but the client's configuration has %d",
-                        cluster_count, client_count));
+        absl::StrCat("the cluster has ", cluster_count, kMissingGroupsMessage, client_count));
   }
   return store_status_;
 }

@@ -14,6 +14,10 @@
 
 namespace stripeline {
 
+// Part of the error for a client that needs a group which its configuration lacks.
+inline constexpr const char* kMissingGroupsMessage =
+    " metadata groups, but the client's configuration has ";
+
 template <typename Request, typename... Candidates>
 concept OneOf = (std::same_as<Request, Candidates> || ...);
 

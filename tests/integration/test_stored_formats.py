@@ -156,6 +156,18 @@ def test_released_cluster_opens_whole(cluster: Cluster, s3) -> None:
     verify_objects(s3, "fixture", {key: EXPECTED[key] for key in ARCHIVED if key in EXPECTED})
 
 
+def test_the_last_release_splits_into_groups(create_cluster) -> None:
+    cluster = start_fixture(create_cluster, "format-2-manifests")
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 3, "the upgrade")
+    files = set(list_piece_files(cluster))
+    cluster.run("cluster", "up", "--dir", cluster.directory, "--meta-groups", 2)
+    groups = cluster.run_json("metadata", "rebalance")["metadata_groups"]
+    assert sum(group["object_count"] for group in groups) == len(EXPECTED)
+    assert all(group["object_count"] > len(EXPECTED) / 4 for group in groups)
+    assert set(list_piece_files(cluster)) <= files
+    test_released_cluster_opens_whole(cluster, cluster.create_s3_client())
+
+
 def test_released_data_is_repaired_archived_and_compacted(cluster: Cluster, s3) -> None:
     for path in list_piece_files(cluster, "r0n*"):
         flip_byte(path, path.stat().st_size // 2)

@@ -4,6 +4,7 @@ import itertools
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from support.cluster import Cluster, list_group_voters, wait_until
 
@@ -31,6 +32,12 @@ def generate_keys(bucket: str, prefix: str, group: int, group_count: int) -> Ite
 def get_id_group(hex_id: str) -> int:
     """Returns the group that owns a block, a copy or a stripe."""
     return int(hex_id[28:30], 16) if hex_id[16:28] == GROUP_MARKER else 0
+
+
+def add_groups(cluster: Cluster, group_count: int, **topology: Any) -> None:
+    """Starts empty groups. `topology` holds the arguments with which the cluster was created."""
+    cluster.initialize(**(topology | {"meta_group_count": group_count}))
+    cluster.start()
 
 
 def restore_group(cluster: Cluster, group: int, backup: Path) -> None:

@@ -26,17 +26,8 @@ Backend::Backend(SharedResources& shared, size_t worker_index)
 
 Task<absl::StatusOr<proto::LookupObjectResponse>> Backend::LookUpObject(
     proto::LookupObjectRequest request) {
-  absl::StatusOr<proto::LookupObjectResponse> response;
-  const bool is_batched = cluster().GetClusterVersion() >= kBatchedLookupVersion;
-  if (is_batched) {
-    const GroupId group = meta_.GetKeyGroup(request.bucket(), request.key());
-    response = co_await shared_.lookup_batchers[group].LookUp(meta_.group(group), request);
-  }
-  if (!is_batched || IsMoved(response)) response = co_await meta_.Call(request);
-  if (response.ok() && ForeignBlockResolver::IsIncomplete(request, *response)) {
-    CO_RETURN_IF_ERROR(co_await foreign_blocks_.CompleteLookup(request, *response));
-  }
-  co_return response;
+  if (cluster().GetClusterVersion() < kBatchedLookupVersion) return meta_.Call(std::move(request));
+  return LookUpObjectAndBlock(meta_, shared_.lookup_batchers, foreign_blocks_, std::move(request));
 }
 
 bool Backend::CanStore(NodeId node, uint64_t length) const {

@@ -27,6 +27,12 @@ const proto::Extent* FindRequestedExtent(const proto::LookupObjectRequest& reque
   return nullptr;
 }
 
+bool IsIncomplete(const proto::LookupObjectRequest& request,
+                  const proto::LookupObjectResponse& response) {
+  return response.is_first_block_foreign() ||
+         (response.blocks().empty() && FindRequestedExtent(request, response) != nullptr);
+}
+
 }  // namespace
 
 std::optional<proto::BlockRecord> ForeignBlockCache::FindBlock(const proto::Extent& extent,
@@ -64,12 +70,6 @@ bool ForeignBlockCache::EraseIfOlder(const std::string& original_id, TimePoint t
   }
   entries_.erase(entry);
   return true;
-}
-
-bool ForeignBlockResolver::IsIncomplete(const proto::LookupObjectRequest& request,
-                                        const proto::LookupObjectResponse& response) {
-  return response.is_first_block_foreign() ||
-         (response.blocks().empty() && FindRequestedExtent(request, response) != nullptr);
 }
 
 Task<absl::Status> ForeignBlockResolver::CompleteLookup(const proto::LookupObjectRequest& request,
@@ -118,6 +118,18 @@ Task<absl::StatusOr<std::vector<ForeignBlockResolver::Block>>> ForeignBlockResol
   results.reserve(block_ids.size());
   for (const std::string& block_id : block_ids) results.push_back(blocks[block_id]);
   co_return results;
+}
+
+Task<absl::StatusOr<proto::LookupObjectResponse>> LookUpObjectAndBlock(
+    MetaGroups& meta, std::span<LookupBatcher> batchers, ForeignBlockResolver& resolver,
+    proto::LookupObjectRequest request) {
+  const GroupId group = meta.GetKeyGroup(request.bucket(), request.key());
+  auto response = co_await batchers[group].LookUp(meta.group(group), request);
+  if (IsMoved(response)) response = co_await meta.Call(request);
+  if (response.ok() && IsIncomplete(request, *response)) {
+    CO_RETURN_IF_ERROR(co_await resolver.CompleteLookup(request, *response));
+  }
+  co_return response;
 }
 
 }  // namespace stripeline::gateway

@@ -9,10 +9,12 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "client/meta_groups.h"
 #include "client/request_batcher.h"
+#include "gateway/storage/lookup_batcher.h"
 
 namespace stripeline::gateway {
 
@@ -47,8 +49,6 @@ class ForeignBlockResolver {
   ForeignBlockResolver(Executor executor, MetaGroups& meta, ForeignBlockCache& cache)
       : executor_(std::move(executor)), meta_(meta), cache_(cache) {}
 
-  static bool IsIncomplete(const proto::LookupObjectRequest& request,
-                           const proto::LookupObjectResponse& response);
   // Sets `archived`, and adds the first requested block unless it has been deleted. Only a request
   // for blocks uses the cache.
   Task<absl::Status> CompleteLookup(const proto::LookupObjectRequest& request,
@@ -66,5 +66,10 @@ class ForeignBlockResolver {
   ForeignBlockCache& cache_;
   std::map<GroupId, RequestBatcher<std::string, Block>> batchers_;
 };
+
+// As meta.Call(request), but through the batcher of the key's group, and with CompleteLookup.
+Task<absl::StatusOr<proto::LookupObjectResponse>> LookUpObjectAndBlock(
+    MetaGroups& meta, std::span<LookupBatcher> batchers, ForeignBlockResolver& resolver,
+    proto::LookupObjectRequest request);
 
 }  // namespace stripeline::gateway

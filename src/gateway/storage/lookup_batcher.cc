@@ -33,7 +33,7 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
   PendingLookup lookup{.request = std::move(request),
                        .executor = co_await asio::this_coro::executor};
   Batch batch;
-  bool is_first_in_queue = false;
+  std::optional<Duration> queue_timeout;  // For the first in the queue.
   {
     const std::scoped_lock lock(mutex_);
     if (queue_.size() == kMaxBatchedLookupCount ||
@@ -43,10 +43,10 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
     queue_.push_back(&lookup);
     queued_bytes_ += request_bytes;
     if (batch.empty() && IsBatchDue()) batch = TakeBatch();
-    is_first_in_queue = queue_.size() == 1;
+    if (queue_.size() == 1) queue_timeout = GetQueueTimeout();
   }
   if (!batch.empty()) SpawnNow(lookup.executor, SendBatches(meta, std::exchange(batch, {})));
-  if (is_first_in_queue && !co_await lookup.is_finished.WaitFor(kMaxQueueTime)) {
+  if (queue_timeout && !co_await lookup.is_finished.WaitFor(*queue_timeout)) {
     const std::scoped_lock lock(mutex_);
     if (!queue_.empty() && queue_.front() == &lookup) batch = TakeBatch();
   }
@@ -54,6 +54,10 @@ Task<absl::StatusOr<proto::LookupObjectResponse>> LookupBatcher::LookUp(
   co_await lookup.is_finished.Wait();
   if (!lookup.result) co_return co_await meta.Call(std::move(lookup.request));
   co_return *std::move(lookup.result);
+}
+
+Duration LookupBatcher::GetQueueTimeout() const {
+  return std::clamp(latency_ / 2, kMinQueueTimeout, kMaxQueueTimeout);
 }
 
 bool LookupBatcher::IsBatchDue() const {
@@ -76,11 +80,13 @@ Task<void> LookupBatcher::SendBatches(MetaClient& meta, Batch batch) {
   while (!batch.empty()) {
     const TimePoint start_time = Clock::now();
     co_await SendBatch(meta, batch);
-    const Duration sample = std::min(Clock::now() - start_time, kBusyLatency);
+    const Duration sample = Clock::now() - start_time;
     WakeCallers(executor, std::move(batch));
     const std::scoped_lock lock(mutex_);
     --in_flight_count_;
-    latency_ += (sample - latency_) / kLatencySampleDivisor;
+    // One stall must not delay the batches that follow it.
+    const Duration max_sample = std::clamp(2 * latency_, kBusyLatency, 2 * kMaxQueueTimeout);
+    latency_ += (std::min(sample, max_sample) - latency_) / kLatencySampleDivisor;
     batch = IsBatchDue() ? TakeBatch() : Batch();
   }
 }

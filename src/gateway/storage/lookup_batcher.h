@@ -16,8 +16,10 @@ namespace stripeline::gateway {
 // Thread-safe. It must outlive the callers' event loops.
 class LookupBatcher {
  public:
-  // A lookup waits no longer for the next batch, whatever the round trip.
-  static constexpr Duration kMaxQueueTime = 1ms;
+  // A lookup waits for the next batch at most half a round trip, within these limits. A saturated
+  // group thus gets fewer and larger requests, however many gateways and groups share the lookups.
+  static constexpr Duration kMinQueueTimeout = 1ms;
+  static constexpr Duration kMaxQueueTimeout = 25ms;
   // Further batches shorten the wait, but add to the load that makes a round trip long. So their
   // spacing is kMinSpacing up to a round trip of 1.9 ms, and a whole round trip at kBusyLatency.
   static constexpr Duration kMinSpacing = 100us;
@@ -31,7 +33,8 @@ class LookupBatcher {
   struct PendingLookup;
   using Batch = std::vector<PendingLookup*>;
 
-  // Both require `mutex_`. A batch that is not empty must be passed to SendBatches.
+  // These require `mutex_`. A batch that is not empty must be passed to SendBatches.
+  Duration GetQueueTimeout() const;
   bool IsBatchDue() const;
   Batch TakeBatch();
   // Also sends the batches that form meanwhile.

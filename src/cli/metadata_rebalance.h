@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace stripeline {
+
+// Adds `rebalance` and `adopt-slots` to the `metadata` command.
+void DefineSlotCommands(CLI::App& metadata);
+
+}  // namespace stripeline
