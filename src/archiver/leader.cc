@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "archiver/configured_shares.h"
 #include "archiver/meta_retry.h"
+#include "base/natural_order.h"
 #include "maintenance/maintenance.h"
 
 namespace stripeline {
@@ -34,7 +34,7 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
   const Topology& topology = directory.topology();
   std::vector<UplinkLoad> loads;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    for (const LinkId link : {GetUplinkOut(rack), GetUplinkIn(rack)}) {
+    for (const LinkId link : {GetUplinkIn(rack), GetUplinkOut(rack)}) {
       loads.push_back({.rack = topology.rack(rack).name,
                        .direction = link == GetUplinkOut(rack) ? "out" : "in",
                        .rate = topology.link_rate(link),
@@ -43,10 +43,7 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
                        .archival_rate = get_archival_rate(link)});
     }
   }
-  // "r2" precedes "r10".
-  std::ranges::sort(loads, {}, [](const UplinkLoad& load) {
-    return std::tuple(load.rack.size(), load.rack, load.direction);
-  });
+  std::ranges::stable_sort(loads, IsNaturallyLess, &UplinkLoad::rack);
   return loads;
 }
 
@@ -105,6 +102,7 @@ Task<absl::Status> Leader::Start() {
   RefreshDirectory();
   Spawn(context_.executor, RunDirectoryRefresh());
   Spawn(context_.executor, read_latency_.Run());
+  Spawn(context_.executor, space_.RunForever());
   group_monitor_.Start();
   reclaimer_.Start();
   CO_ASSIGN_OR_RETURN(const MaintenanceOptions maintenance,
@@ -222,6 +220,7 @@ StatusSnapshot Leader::GetSnapshot() const {
   const BatchRun* run = jobs_.GetCurrentRun();
   StatusSnapshot snapshot{
       .redundancy = redundancy_->GetReport(),
+      .space = space_.GetReport(),
       .now_unix_ms = GetUnixMilliseconds(),
       .uplinks = ListUplinkLoads(directory_, std::bind_front(&Leader::GetArchivalRate, this)),
       .read_p99_s = read_latency_.GetP99Seconds(),

@@ -12,6 +12,7 @@
 #include "dispatch/plan_runner.h"
 #include "monitoring/read_latency.h"
 #include "monitoring/redundancy_monitor.h"
+#include "monitoring/space_monitor.h"
 #include "monitoring/status_snapshot.h"
 #include "net/role.h"
 
@@ -80,6 +81,7 @@ class Leader {
   BacklogArchiver backlog_{services_, watcher_};
   JobManager jobs_;
   ReadLatencyMonitor read_latency_;
+  SpaceMonitor space_{groups_, watcher_};
   RebalanceProgress rebalancing_;
   // Both exist once the leader has started.
   std::optional<DamageMonitor> damage_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -9,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/natural_order.h"
 #include "cli/disk_selection.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
@@ -132,6 +134,7 @@ Task<absl::Status> ListDisks(ClientContext& context, std::string name) {
   if (!name.empty()) {
     CO_ASSIGN_OR_RETURN(nodes, SelectNodes(topology, name));
   }
+  std::ranges::sort(nodes, IsNaturallyLess, [&](NodeId node) { return topology.node(node).name; });
   nlohmann::json disks = nlohmann::json::array();
   for (const NodeId node : nodes) {
     for (nlohmann::json& disk : DescribeDisks(connection.cluster, node)) {

@@ -14,6 +14,7 @@
 #include "metadata/disk_state.h"
 #include "monitoring/group_health.h"
 #include "monitoring/redundancy_format.h"
+#include "monitoring/space_monitor.h"
 
 namespace stripeline {
 namespace {
@@ -109,20 +110,24 @@ bool HasLeader(const RoleHealth& role) {
   return std::ranges::any_of(role.processes, &ProcessHealth::is_leader);
 }
 
-void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
+std::string DescribeReadiness(const std::vector<ProcessHealth>& nodes, const RoleHealth& archivers,
+                              const GroupHealth& groups) {
+  if (!AreGroupsUp(groups)) return "not ready: a metadata group is down";
+  if (!HasLeader(archivers)) return "not ready: no archiver leads";
+  const auto absent_count = std::ranges::count(nodes, false, &ProcessHealth::IsServing);
+  if (absent_count == 0) return "ready";
+  return absl::StrFormat("running without %d of its %d nodes", absent_count, nodes.size());
+}
+
+void PrintStatus(const json& status, const std::string& readiness, const std::vector<RoleHealth>& roles,
                  const std::vector<ProcessHealth>& disks, const GroupHealth& groups,
-                 const proto::RedundancyReport& redundancy) {
+                 const proto::RedundancyReport& redundancy, const SpaceReport& space_report) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
   const auto size = [&](const char* name) { return FormatByteSize(space[name]); };
-  double used_bytes = 0;
-  double free_bytes = 0;
-  for (const json& node : status["nodes"]) {
-    used_bytes += node.value("used_bytes", 0.0);
-    free_bytes += node.value("free_bytes", 0.0);
-  }
+  const SpaceUsage& usage = space_report.trend.cluster;
   absl::PrintF(
-      "Cluster    %s%s%s\n", status["ready"].get<bool>() ? "ready" : "not ready",
+      "Cluster    %s%s%s\n", readiness,
       status["policy_suspended"].get<bool>()
           ? "; S3 and archival wait for `stripeline metadata confirm`"
           : "",
@@ -141,8 +146,10 @@ void PrintStatus(const json& status, const std::vector<RoleHealth>& roles,
                      : absl::StrFormat("parity manifests are pending on %d nodes",
                                        upgrade["nodes_awaiting_manifests"].get<int64_t>()));
   }
-  absl::PrintF("Disks      %s used, %s free; %s\n", FormatByteSize(used_bytes),
-               FormatByteSize(free_bytes), SummarizeStates(disks));
+  absl::PrintF("Disks      %s used, %s free; %s\n", FormatByteSize(usage.used_bytes),
+               FormatByteSize(usage.free_bytes), SummarizeStates(disks));
+  for (const auto& [title, text] : DescribeSpaceReport(space_report))
+    absl::PrintF("%-11s%s\n", title, text);
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
   absl::PrintF("Replicated %d blocks, %s\n", count("replicated_block_count"),
                size("replicated_bytes"));
@@ -181,14 +188,19 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   const auto probe_groups = [&]() -> Task<void> {
     groups = co_await ProbeGroups(connection.groups, view);
   };
+  SpaceReport space;
+  const auto fetch_space = [&]() -> Task<void> {
+    space = co_await FetchSpaceReport(connection.groups, connection.cluster);
+  };
   std::vector<Task<void>> requests;
+  requests.push_back(fetch_space());
   requests.push_back(fetch_redundancy());
   requests.push_back(probe_groups());
   co_await WhenAll(std::move(requests));
-  const json status = {
+  const std::string readiness = DescribeReadiness(nodes.processes, archivers, groups);
+  json status = {
       {"cluster_id", EncodeHex(view.cluster().cluster_id())},
-      {"ready", HasLeader(archivers) && AreGroupsUp(groups) &&
-                    std::ranges::all_of(nodes.processes, &ProcessHealth::IsServing)},
+      {"ready", readiness == "ready"},
       {"policy_suspended", view.cluster().is_policy_suspended()},
       {"deletes_frozen", view.cluster().deletes_frozen()},
       {"cluster_version", view.cluster().format_version()},
@@ -201,11 +213,12 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
       {"archivers", DescribeProcesses(archivers.processes)},
       {"gateways", DescribeProcesses(gateways.processes)},
       {"space", DescribeSpace(view.space())}};
+  status.update(ConvertToJson(space));
   if (context.is_json) {
     PrintJson(status);
   } else {
-    PrintStatus(status, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster),
-                groups, redundancy);
+    PrintStatus(status, readiness, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster),
+                groups, redundancy, space);
   }
   co_return absl::OkStatus();
 }

@@ -101,6 +101,7 @@ void CountTombstone(Transaction& state, const proto::CopyRecord& tombstone, int6
 void AddTombstone(Transaction& state, proto::CopyRecord copy, proto::TombstoneCause cause) {
   copy.set_state(proto::COPY_TOMBSTONED);
   copy.set_tombstone_cause(cause);
+  if (copy.deleted_at_unix_ms() == 0) copy.set_deleted_at_unix_ms(state.now_unix_ms());
   StoreTombstone(state, copy);
   CountTombstone(state, copy, 1);
   state.new_tombstones().push_back(std::move(copy));
@@ -142,6 +143,7 @@ void TombstoneIfUnused(Transaction& state, proto::CopyRecord file, proto::Tombst
 
 void DiscardBlockCopy(Transaction& state, const proto::BlockRecord& block, proto::CopyRecord copy,
                       proto::TombstoneCause cause) {
+  copy.set_deleted_at_unix_ms(std::min(block.first_deleted_at_unix_ms(), state.now_unix_ms()));
   proto::BlockRecord sealed;
   if (block.is_open()) MarkUnconfirmedAppends(state, block, sealed);
   if (auto condition = FindTailCondition(state, block.is_open() ? sealed : block)) {

@@ -79,6 +79,7 @@ constexpr bool IsLongQuery(MetaMethodKind kind, size_t body_bytes) {
   X(SkipPage,          SkipPageResponse,         kScan)        \
   X(PutScanProgress,   MetaAck,                  kTransaction) \
   X(GetScanProgress,   GetScanProgressResponse,  kScan)        \
+  X(GetOldestDeletion, GetOldestDeletionResponse, kScan)       \
   X(IsCopyKnown,       IsCopyKnownResponse,      kQuery)       \
   X(ReconcileNode,     MetaAck,                  kTransaction) \
   X(OfferFiles,        OfferFilesResponse,       kTransaction) \

@@ -1,6 +1,7 @@
 #include "monitoring/archiver_metrics.h"
 
 #include <algorithm>
+#include <cmath>
 #include <string>
 
 #include "archival/job_state.h"
@@ -83,6 +84,25 @@ void ExportRedundancyMetrics(const proto::RedundancyReport& report, MetricWriter
                   report.drain().remaining_bytes());
 }
 
+void ExportSpaceMetrics(const SpaceReport& report, MetricWriter& writer) {
+  const auto export_usage = [&](const std::string& prefix, const SpaceUsage& usage,
+                                const prometheus::Labels& labels) {
+    writer.SetGauge(prefix + "used_bytes", "On nodes that are up", usage.used_bytes, labels);
+    writer.SetGauge(prefix + "free_bytes", "On nodes that are up", usage.free_bytes, labels);
+    writer.SetGauge(prefix + "growth_bytes_per_second", "Mean over the trend's period",
+                    usage.growth_bytes_per_day.value_or(NAN) / ToSeconds(24h), labels);
+    writer.SetGauge(prefix + "until_full_seconds", "At that growth; +Inf without growth",
+                    usage.GetDaysUntilFull().value_or(INFINITY) * ToSeconds(24h), labels);
+  };
+  export_usage("space_", report.trend.cluster, {});
+  for (const SpaceUsage& rack : report.trend.racks) export_usage("rack_", rack, {{"rack", rack.name}});
+  writer.SetGauge("space_trend_period_seconds", "Up to a week", ToSeconds(report.trend.period));
+  const OldestDeletion& oldest = report.oldest_deletion;
+  writer.SetGauge("oldest_deletion_age_seconds", "Of deleted bytes that are still on a disk, or 0",
+                  ToSeconds(oldest.GetAge().value_or(0s)));
+  writer.SetGauge("oldest_deletion_is_complete", "0 if older ones may exist", oldest.is_complete);
+}
+
 }  // namespace
 
 void ExportArchiverMetrics(const std::optional<StatusSnapshot>& snapshot,
@@ -92,6 +112,7 @@ void ExportArchiverMetrics(const std::optional<StatusSnapshot>& snapshot,
   if (!snapshot) return;
   ExportJobMetrics(snapshot->job, writer);
   ExportRedundancyMetrics(snapshot->redundancy, writer);
+  ExportSpaceMetrics(snapshot->space, writer);
   writer.SetGauge("epoch", "Leadership epoch", snapshot->job.epoch());
   writer.SetGauge("nodes", "Registered nodes that are not retired or in maintenance",
                   snapshot->node_count);

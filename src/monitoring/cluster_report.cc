@@ -5,6 +5,7 @@
 
 #include "client/meta_listings.h"
 #include "monitoring/job_summary.h"
+#include "monitoring/space_monitor.h"
 
 namespace stripeline {
 namespace {
@@ -31,7 +32,16 @@ Task<ClusterReport> CollectClusterReport(const ClusterConfig& config, MetaGroups
   if (status.ok()) {
     report.roles.insert(report.roles.begin(), {"Nodes", ListNodeHealth(config, cluster)});
     report.disks = ListDiskHealth(cluster);
-    report.groups = co_await ProbeGroups(groups, cluster.view());
+    const auto probe_groups = [&]() -> Task<void> {
+      report.groups = co_await ProbeGroups(groups, cluster.view());
+    };
+    const auto fetch_space = [&]() -> Task<void> {
+      report.space = co_await FetchSpaceReport(groups, cluster);
+    };
+    std::vector<Task<void>> requests;
+    requests.push_back(probe_groups());
+    requests.push_back(fetch_space());
+    co_await WhenAll(std::move(requests));
   }
   co_return report;
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "client/cluster_view.h"
 #include "monitoring/group_health.h"
 #include "monitoring/process_health.h"
+#include "monitoring/space_report.h"
 #include "proto/archiver.pb.h"
 
 namespace stripeline {
@@ -17,6 +19,7 @@ struct ClusterReport {
   std::vector<RoleHealth> roles;
   std::vector<ProcessHealth> disks;
   GroupHealth groups;
+  std::optional<SpaceReport> space;
   std::vector<proto::JobStatus> history;  // Newest first.
 };
 

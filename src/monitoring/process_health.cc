@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <utility>
 
+#include "base/natural_order.h"
 #include "base/version.h"
 #include "metadata/disk_state.h"
 #include "monitoring/drain_state.h"
@@ -94,6 +96,7 @@ std::vector<ProcessHealth> ListDiskHealth(const ClusterViewWatcher& cluster) {
                        .state = std::move(state)});
     }
   }
+  std::ranges::sort(disks, IsNaturallyLess, &ProcessHealth::name);
   return disks;
 }
 
@@ -111,6 +114,7 @@ std::vector<ProcessHealth> ListNodeHealth(const ClusterConfig& config,
     if (cluster.topology().FindNode(node.name)) continue;
     nodes.push_back({.name = node.name, .state = "unregistered"});
   }
+  std::ranges::sort(nodes, IsNaturallyLess, &ProcessHealth::name);
   return nodes;
 }
 

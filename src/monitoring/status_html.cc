@@ -14,6 +14,7 @@
 #include "monitoring/plan_drawing.h"
 #include "monitoring/redundancy_format.h"
 #include "monitoring/report_html.h"
+#include "monitoring/space_html.h"
 
 namespace stripeline {
 namespace {
@@ -32,8 +33,10 @@ dl{display:flex;flex-wrap:wrap;gap:8px 40px;margin:12px 0 4px}dd{margin:0;font-s
 .archival{background:#2563eb}.customer{background:#f0b35b}.window{background:#6b7280}
 .cap{position:absolute;top:-2px;bottom:-2px;width:2px;background:#111827}
 .key{display:inline-block;width:10px;height:10px;margin:0 4px 0 12px}
-#uplinks{display:grid;grid-template-columns:repeat(auto-fill,minmax(min(480px,100%),1fr));gap:5px 32px}
+#uplinks,#racks{display:grid;grid-template-columns:repeat(auto-fill,minmax(min(480px,100%),1fr));gap:5px 32px}
 .uplink{display:grid;grid-template-columns:minmax(60px,1fr) 3fr minmax(110px,1.5fr);gap:8px;align-items:center}
+.rack-space{display:grid;grid-template-columns:minmax(40px,1fr) 3fr 8fr;gap:8px;align-items:center}
+#space-chart{display:block;width:100%;height:64px;margin:2px 0 10px;fill:#9ca3af}
 table{border-collapse:collapse}td,th{padding:2px 2vw 2px 0;text-align:left;vertical-align:top}
 #health th{white-space:nowrap}#history{font-size:13px;overflow-wrap:normal}
 #report{font-size:13px;overflow-wrap:normal}#report table{margin-top:12px}#advice{color:#b91c1c}
@@ -46,19 +49,6 @@ svg .name{font-weight:600;fill:#111827}.rack{fill:#f3f4f6}.node{fill:#fff;stroke
 </style><body>)";
 
 constexpr size_t kListedJobCount = 14;
-
-double GetPercent(double part, double total) {
-  return total > 0 ? std::clamp(100 * part / total, 0.0, 100.0) : 0;
-}
-
-std::string RenderSegment(const char* kind, double percent) {
-  return absl::StrFormat(R"(<div class="%s" style="width:%.1f%%"></div>)", kind, percent);
-}
-
-std::string RenderMetric(const char* id, const char* label, const std::string& value) {
-  return absl::StrFormat(R"(<div><dt>%s</dt><dd id="%s">%s</dd></div>)", label, id,
-                         EscapeHtml(value));
-}
 
 std::string DescribeSelection(const proto::ArchiveSelection& selection) {
   std::string text =
@@ -191,6 +181,10 @@ std::string RenderMetadataAlarm(const ClusterReport& report) {
          EscapeHtml(report.metadata_error) + "</p></section>";
 }
 
+std::string RenderSpaceSection(const ClusterReport& report) {
+  return report.space ? RenderSection(RenderSpace(*report.space)) : "";
+}
+
 std::string RenderHistory(const std::vector<proto::JobStatus>& history) {
   if (history.empty()) return "";
   std::string html = R"(<h2>Recent jobs</h2><table id="history">)";
@@ -217,7 +211,7 @@ std::string RenderLeaderPage(const StatusSnapshot& snapshot, const ClusterReport
                       kDocumentStart, EscapeHtml(snapshot.job.leader()), snapshot.job.epoch());
   html += RenderMetadataAlarm(report);
   html += RenderSection(RenderJob(snapshot) + RenderMetrics(snapshot));
-  html += RenderHealth(report, &snapshot.redundancy);
+  html += RenderHealth(report, &snapshot.redundancy) + RenderSpaceSection(report);
   if (!snapshot.job.record().profile().intervals().empty()) {
     html += RenderSection(RenderJobReport(snapshot.job));
   }
@@ -254,7 +248,7 @@ std::string RenderStandbyPage(const ProcessConfig& self, const ProcessConfig* le
   return absl::StrFormat(
       R"(%s<h1>Stripeline archival</h1><p id="standby">%s is a standby. The leader is %s.</p>%s%s%s)",
       kDocumentStart, EscapeHtml(self.name), link, RenderMetadataAlarm(report),
-      RenderHealth(report, nullptr), RenderHistory(report.history));
+      RenderHealth(report, nullptr) + RenderSpaceSection(report), RenderHistory(report.history));
 }
 
 }  // namespace stripeline

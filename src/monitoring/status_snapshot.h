@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "monitoring/space_report.h"
 #include "planning/plan.h"
 #include "proto/archiver.pb.h"
 #include "topology/topology.h"
@@ -25,6 +26,7 @@ struct UplinkLoad {
 struct StatusSnapshot {
   proto::JobStatus job;
   proto::RedundancyReport redundancy;
+  SpaceReport space;
   int64_t now_unix_ms = 0;
   std::vector<UplinkLoad> uplinks;
   std::optional<double> read_p99_s;
