@@ -312,6 +312,7 @@ void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
   if (block.has_origin()) state.Delete(MakeKey(Table::kForward, block.origin().block_id()));
   if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
     proto::BlockRecord after = block;
+    NoteDeleteTime(after, state.now_unix_ms());
     after.set_deleted(true);
     after.set_deleted_bytes(block.length());
     after.clear_bucket();
