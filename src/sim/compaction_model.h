@@ -5,12 +5,14 @@
 
 #include "planning/planner.h"
 #include "repair/compaction_policy.h"
+#include "repair/slot_reuse.h"
 #include "sim/sampled_cluster.h"
 #include "sim/uplink_budget.h"
 
 namespace stripeline {
 
-// Compaction in a timeline. The product's policy chooses and regroups the stripes.
+// Compaction in a timeline. The product's policy chooses the stripes, fills their slots and regroups
+// their blocks.
 class CompactionModel {
  public:
   // The references must outlive the model.
@@ -25,16 +27,19 @@ class CompactionModel {
   double rewritten_bytes() const { return rewritten_bytes_; }
 
  private:
-  // In the order of their turns.
-  std::vector<SampledStripeId> ListDueStripes() const;
-  void CompactWindow(std::span<const SampledStripeId> ids, const PlanningContext& context);
+  // The highest gain first.
+  std::vector<SampledStripeId> ListCandidates() const;
+  // Leaves out the stripes that no longer exist.
+  std::vector<ProtectionGroup> MakeGroups(std::span<const SampledStripeId> ids) const;
+  void CompactPage(std::span<const SampledStripeId> ids, const PlanningContext& context);
+  void UpdateStripe(const SlotReuse& update);
   void CompactGroup(std::span<const std::string> block_ids, const PlanningContext& context);
 
   CompactionPolicy policy_;
   SampledCluster& cluster_;
   UplinkBudget& budget_;
   SeededRandom random_;
-  int last_window_day_ = 0;
+  int last_pass_day_ = 0;
   double rewritten_bytes_ = 0;
 };
 

@@ -97,14 +97,19 @@ void SampledCluster::CountPiece(const SampledPiece& piece, int sign) {
 
 void SampledCluster::AddStripe(const Plan& plan,
                                std::span<const LiveObjects, kStripeBlockCount> objects) {
-  SampledStripe& stripe = stripes_[next_id_++];
+  SampledStripe stripe;
   const StripePieces pieces = GetPlannedPieces(plan);
   for (size_t index = 0; index < pieces.size(); ++index) {
     stripe.pieces[index] = {.length = static_cast<uint32_t>(pieces[index].length),
                             .node = pieces[index].node,
                             .objects = index < objects.size() ? objects[index] : LiveObjects()};
-    CountPiece(stripe.pieces[index], 1);
   }
+  AddStripe(stripe);
+}
+
+void SampledCluster::AddStripe(const SampledStripe& stripe) {
+  for (const SampledPiece& piece : stripe.pieces) CountPiece(piece, 1);
+  stripes_.emplace(next_id_++, stripe);
 }
 
 void SampledCluster::RemoveStripe(SampledStripeId id) {
@@ -150,6 +155,13 @@ double SampledCluster::AdvanceDay() {
 void SampledCluster::FillRecord(const SampledStripe& stripe, proto::StripeRecord& record) {
   record.set_data_bytes(stripe.SumDataBytes());
   record.set_deleted_bytes(record.data_bytes() - stripe.SumLiveBytes());
+  record.clear_deleted_block_count();
+  record.clear_deleted_block_bytes();
+  for (const SampledPiece& piece : std::span(stripe.pieces).first(kStripeBlockCount)) {
+    if (piece.objects.count > 0) continue;
+    record.set_deleted_block_count(record.deleted_block_count() + 1);
+    record.set_deleted_block_bytes(record.deleted_block_bytes() + piece.length);
+  }
   record.set_parity_length(stripe.pieces.back().length);
   record.set_first_deleted_at_unix_ms(ConvertToUnixMs(stripe.first_delete_day));
 }

@@ -77,6 +77,11 @@ class SampledCluster {
   LiveObjects CreateObjects(uint32_t bytes, uint32_t count, uint64_t seed) const;
   // Stores the result of a kEncode plan.
   void AddStripe(const Plan& plan, std::span<const LiveObjects, kStripeBlockCount> objects);
+  void AddStripe(const SampledStripe& stripe);
+  void RemoveStripe(SampledStripeId id);
+  const SampledPiece& GetPiece(SampledBlockId id) const {
+    return stripes_.at(id.stripe_id).pieces.at(id.piece_index);
+  }
   // Leaves the block without objects, and removes its stripe if no other has any.
   LiveObjects TakeObjects(SampledBlockId block_id);
   void MovePiece(SampledStripeId id, size_t piece_index, NodeId node);
@@ -100,7 +105,6 @@ class SampledCluster {
 
  private:
   void CountPiece(const SampledPiece& piece, int sign);
-  void RemoveStripe(SampledStripeId id);
   float DrawDeleteDelay(uint32_t object_count, SeededRandom& random) const;
   void SetNodeStates(double factor, Topology& topology) const;
 

@@ -5,7 +5,6 @@
 
 #include "base/clock.h"
 #include "planning/plan_flows.h"
-#include "scheduling/link_ledger.h"
 
 namespace stripeline {
 namespace {
@@ -13,34 +12,49 @@ namespace {
 // Headers, acknowledgements and pacing take the rest of a cap. See journal/steady-state.md.
 constexpr double kPayloadFraction = 1 / 1.13;
 
+// Adds the payload that each uplink offers to plans with `claim` in `seconds`.
+void AddBytes(const Topology& topology, RepairShares::Options options, ShareClaim claim,
+              std::span<const double> customer_rates, bool is_archiving, double seconds,
+              std::vector<double>& bytes) {
+  std::vector<Flow> flows;
+  for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
+    flows.push_back({.source = topology.nodes_in_rack(rack).front(),
+                     .destination = topology.nodes_in_rack((rack + 1) % topology.rack_count()).front()});
+  }
+  RepairShares shares(topology, options);
+  shares.CountPlan(flows, claim, 1);
+  shares.UpdateLoads([&](LinkId link) {
+    return RepairShares::LinkLoad{.customer_rate = customer_rates[link],
+                                  .archival_rate = is_archiving ? topology.link_cap(link) : 0};
+  });
+  for (const LinkId link : topology.links()) {
+    if (!IsUplink(link)) continue;
+    const double rate = topology.link_rate(link);
+    const double free_rate = std::max(0.0, (options.headroom_fraction * rate) - customer_rates[link]);
+    bytes[link] += kPayloadFraction * seconds * std::min(shares.GetShare(link) * rate, free_rate);
+  }
+}
+
 }  // namespace
 
 void UplinkBudget::StartDay(const Topology& topology, std::span<const double> customer_rates,
                             double night_s) {
-  const double day_s = ToSeconds(24h);
-  night_s = std::min(night_s, day_s);
+  const auto get_bytes = [&](ShareClaim claim) {
+    std::vector<double> bytes(topology.link_id_limit());
+    AddBytes(topology, shares_, claim, customer_rates, true, night_s, bytes);
+    AddBytes(topology, shares_, claim, customer_rates, false, ToSeconds(24h) - night_s, bytes);
+    return bytes;
+  };
+  const std::vector<double> bytes = get_bytes(ShareClaim::kIdle);
+  const std::vector<double> urgent_bytes = get_bytes(ShareClaim::kUrgent);
   // Real work is spread evenly, so it would not have left the other links idle meanwhile.
   const bool keeps_credit = !HasCredit();
   accounts_.resize(topology.link_id_limit());
-  for (const LinkId link : topology.links()) {
-    if (!IsUplink(link)) continue;
-    const double rate = topology.link_rate(link);
-    const double free_share = LedgerOptions().headroom_fraction - (customer_rates[link] / rate);
-    const double archival_share = topology.link_share(link);
-    const auto get_bytes = [&](double night_share, double day_share) {
-      const double night_limit = std::max(shares_.base_share, free_share - archival_share);
-      const double seconds = (night_s * std::min({night_share, night_limit, free_share})) +
-                             ((day_s - night_s) * std::min(day_share, free_share));
-      return kPayloadFraction * rate * std::max(0.0, seconds);
-    };
-    const double bytes =
-        get_bytes(shares_.base_share,
-                  shares_.base_share + (shares_.uses_idle_archival_share ? archival_share : 0));
+  for (LinkId link = 0; link < accounts_.size(); ++link) {
     Account& account = accounts_[link];
-    account.offered += bytes;
-    account.credit = (keeps_credit ? account.credit : 0) + bytes;
-    account.urgent_credit = std::min(account.urgent_credit, 0.0) +
-                            get_bytes(shares_.urgent_share, shares_.urgent_share);
+    account.offered += bytes[link];
+    account.credit = (keeps_credit ? account.credit : 0) + bytes[link];
+    account.urgent_credit = std::min(account.urgent_credit, 0.0) + urgent_bytes[link];
   }
 }
 

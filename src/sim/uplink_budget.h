@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "planning/plan.h"
+#include "scheduling/repair_shares.h"
 #include "topology/topology.h"
 
 namespace stripeline {
@@ -19,16 +20,10 @@ using TrafficBytes = std::array<double, kTrafficClassNames.size()>;  // By Traff
 // days repay, so a sample's large steps keep to the shares on average.
 class UplinkBudget {
  public:
-  struct Shares {
-    double base_share = 0;
-    double urgent_share = 0;  // For repair.
-    bool uses_idle_archival_share = false;
-  };
-
   // A plan stands for `scale` real ones.
-  UplinkBudget(Shares shares, double scale) : shares_(shares), scale_(scale) {}
+  UplinkBudget(RepairShares::Options shares, double scale) : shares_(shares), scale_(scale) {}
 
-  // `customer_rates` is indexed by LinkId. The day's archival lasts `night_s`.
+  // `customer_rates` is indexed by LinkId. The day's archival lasts `night_s`, at most a day.
   void StartDay(const Topology& topology, std::span<const double> customer_rates, double night_s);
 
   // Whether no uplink is overdrawn.
@@ -52,7 +47,7 @@ class UplinkBudget {
     double used = 0;
   };
 
-  Shares shares_;
+  RepairShares::Options shares_;
   double scale_;
   std::vector<Account> accounts_;  // By LinkId.
   TrafficBytes traffic_{};
