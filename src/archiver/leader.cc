@@ -34,7 +34,7 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
   const Topology& topology = directory.topology();
   std::vector<UplinkLoad> loads;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    for (const LinkId link : {GetUplinkIn(rack), GetUplinkOut(rack)}) {
+    for (const LinkId link : {GetUplinkOut(rack), GetUplinkIn(rack)}) {
       loads.push_back({.rack = topology.rack(rack).name,
                        .direction = link == GetUplinkOut(rack) ? "out" : "in",
                        .rate = topology.link_rate(link),
@@ -43,7 +43,7 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
                        .archival_rate = get_archival_rate(link)});
     }
   }
-  std::ranges::stable_sort(loads, IsNaturallyLess, &UplinkLoad::rack);
+  std::ranges::sort(loads, IsNaturallyLess, [](const UplinkLoad& load) { return load.rack + " " + load.direction; });
   return loads;
 }
 

@@ -10,10 +10,13 @@ namespace stripeline {
 namespace {
 
 constexpr int kUploadSampleSize = 2000;
+// A night of this many blocks is cheap, and has too few stripes to stand for others.
+constexpr size_t kMaxSmallNightBlockCount = 500;
 constexpr int kMaxSampleAgeDays = 120;
 // A night runs again once a rack has gained this much fill, or lost half of its free space.
 constexpr double kMaxFillChange = 0.15;
 constexpr double kMinFillChange = 0.02;
+constexpr size_t kLoadedSampleBlockCount = 10'000;
 constexpr double kLoadedFillPerStep = 0.01;
 
 }  // namespace
@@ -46,7 +49,7 @@ bool ArchivalModel::Upload(double bytes) {
 
 bool ArchivalModel::IsSampleStale() const {
   const std::vector<RackSpace>& racks = cluster_.racks();
-  if (admissions_.empty() || racks.size() != sampled_racks_.size() ||
+  if (is_small_night_ || admissions_.empty() || racks.size() != sampled_racks_.size() ||
       cluster_.day() - sampled_day_ >= kMaxSampleAgeDays) {
     return true;
   }
@@ -62,6 +65,7 @@ bool ArchivalModel::IsSampleStale() const {
 }
 
 absl::Status ArchivalModel::SampleNight(double due_bytes) {
+  if (is_small_night_) std::ranges::rotate(contents_, contents_.begin() + static_cast<ptrdiff_t>(random_.DrawIndex(contents_.size())));
   admissions_.clear();
   added_stripe_count_ = 0;
   sampled_racks_ = cluster_.racks();
@@ -87,6 +91,7 @@ absl::Status ArchivalModel::SampleNight(double due_bytes) {
     workload.cold_blocks.push_back({.length = block.length, .holders = *holders});
     sample_bytes += block.length;
   }
+  is_small_night_ = workload.cold_blocks.size() <= kMaxSmallNightBlockCount;
   EstimateCustomerLoad(scenario_, workload);
   customer_rates_ = workload.SumCustomerRates();
 
@@ -136,7 +141,7 @@ absl::StatusOr<ArchivalModel::Night> ArchivalModel::RunNight(double due_bytes,
   if (admissions_.empty()) return Night{.is_window_met = false};
   Night night{.archived_bytes = archivable_fraction_ * due_bytes};
   night.required_s = seconds_per_byte_ * night.archived_bytes;
-  const double window_s = ToSeconds(scenario_.archive.window.value_or(24h));
+  const double window_s = ToSeconds(GetWindow(scenario_));
   night.is_window_met = night.required_s <= window_s;
   if (!night.is_window_met) night.archived_bytes *= window_s / night.required_s;
   cluster_.RemoveReplicatedBytes(kReplicaCount * night.archived_bytes);
@@ -148,12 +153,15 @@ absl::StatusOr<ArchivalModel::Night> ArchivalModel::RunNight(double due_bytes,
 absl::StatusOr<bool> ArchivalModel::LoadArchivedBytes(double bytes) {
   const double step_bytes = kLoadedFillPerStep * cluster_.SumSpace().capacity_bytes;
   const auto night_bytes = static_cast<double>(scenario_.data.cold_bytes);
+  const double max_sample_bytes = static_cast<double>(kLoadedSampleBlockCount) * std::ranges::max(contents_, {}, &BlockContents::length).length;
   for (; bytes > 0; bytes -= step_bytes) {
-    if (IsSampleStale()) RETURN_IF_ERROR(SampleNight(night_bytes));
+    if (IsSampleStale()) RETURN_IF_ERROR(SampleNight(std::max(night_bytes, std::min(bytes, max_sample_bytes))));
     if (admissions_.empty() || cluster_.SumSpace().GetFreeBytes() <= 0) return false;
     AddStripes(std::min(bytes, step_bytes), nullptr);
     cluster_.UpdateNodeStates();
   }
+  // The sample was then larger than a night, and its speed does not apply.
+  if (night_bytes < max_sample_bytes) admissions_.clear();
   return true;
 }
 

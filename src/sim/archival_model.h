@@ -9,6 +9,11 @@
 
 namespace stripeline {
 
+// Returns how long a night may last.
+inline Duration GetWindow(const Scenario& scenario) {
+  return std::min<Duration>(scenario.archive.window.value_or(24h), 24h);
+}
+
 // Uploads and nights in a timeline. Now and then a night runs in the flow model, on the cluster as
 // it is. Its stripes and its speed stand for the nights that follow.
 class ArchivalModel {
@@ -54,6 +59,7 @@ class ArchivalModel {
   std::vector<Admission> admissions_;
   std::vector<RackSpace> sampled_racks_;
   std::vector<double> customer_rates_;
+  bool is_small_night_ = false;  // It serves only once.
   int sampled_day_ = 0;
   double seconds_per_byte_ = 0;
   double archivable_fraction_ = 0;

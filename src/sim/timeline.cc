@@ -24,6 +24,7 @@ constexpr size_t kNightBlocksPerSquaredRackCount = 12;
 constexpr size_t kMaxNightBlockCount = 250'000;
 // The summary's recent figures are means over the last days.
 constexpr uint32_t kRecentDayDivisor = 6;
+constexpr double kFullRackFill = 0.98;
 constexpr double kArchivedFootprint = static_cast<double>(kStripePieceCount) / kStripeBlockCount;
 
 double Divide(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
@@ -69,10 +70,11 @@ double ChooseScale(const Scenario& scenario, std::span<const BlockContents> cont
   return std::max(1.0, total_bytes / stripe_bytes / timeline.sample_stripe_count);
 }
 
-UplinkBudget::Shares GetMaintenanceShares(const ScenarioTimeline& timeline) {
+RepairShares::Options GetMaintenanceShares(const ScenarioTimeline& timeline) {
   const ClusterConfig defaults;
   return {.base_share = timeline.repair_share.value_or(defaults.repair_share),
-          .urgent_share = timeline.repair_share.value_or(defaults.urgent_repair_share)};
+          .urgent_share = timeline.repair_share.value_or(defaults.urgent_repair_share),
+ .headroom_fraction = LedgerOptions().headroom_fraction};
 }
 
 class Timeline {
@@ -179,7 +181,7 @@ class Timeline {
     std::vector<double> customer_rates = archival_.customer_rates();
     customer_rates.resize(topology.link_id_limit());
     budget_.StartDay(topology, customer_rates,
-                     std::min(night_s, ToSeconds(scenario_.archive.window.value_or(24h))));
+                     std::min(night_s, ToSeconds(GetWindow(scenario_))));
     repair_.LoseRandomPieces(timeline_.yearly_disk_failure_rate / kDaysPerYear);
     for (const uint32_t loss_day : timeline_.rack_loss_days) {
       if (loss_day == day) repair_.LoseRandomRack();
@@ -221,6 +223,25 @@ class Timeline {
                         std::ceil(last["free_bytes_before_night"].get<double>() / growth));
   }
 
+  // Returns the day on which the first rack is full, or would be at its recent growth, or null.
+  json FindFirstFullRackDay(size_t recent_count) const {
+    const auto get_fills = [](const json& day) { return day["rack_fills"].get<std::vector<double>>(); };
+    for (const json& day : days_) {
+      if (std::ranges::max(get_fills(day)) >= kFullRackFill) return day["day"];
+    }
+    if (full_day_) return *full_day_;
+    if (days_.size() <= recent_count) return nullptr;
+    const std::vector<double> fills = get_fills(days_.back());
+    const std::vector<double> earlier_fills = get_fills(days_[days_.size() - 1 - recent_count]);
+    double day_count = INFINITY;
+    for (size_t rack = 0; rack < earlier_fills.size(); ++rack) {
+      const double growth = (fills[rack] - earlier_fills[rack]) / static_cast<double>(recent_count);
+      if (growth > 0) day_count = std::min(day_count, (kFullRackFill - fills[rack]) / growth);
+    }
+    if (std::isinf(day_count)) return nullptr;
+    return days_.size() + std::llround(std::ceil(day_count));
+  }
+
   json MakeReport() {
     const size_t recent_count = (days_.size() + kRecentDayDivisor - 1) / kRecentDayDivisor;
     const auto sum = [&](size_t count, const char* path) {
@@ -248,7 +269,8 @@ class Timeline {
         {"rack_kinds", rack_kinds},
         {"full_day", full_day_ ? json(*full_day_) : json()},
         {"projected_full_day", ProjectFullDay(recent_count)},
-        {"missed_windows",
+        {"first_full_rack_day", FindFirstFullRackDay(recent_count)},
+ {"missed_windows",
          std::ranges::count_if(days_, [](const json& day) { return day["window_met"] == false; })},
         {"cross_rack_bytes", traffic},
         {"crossings_per_deleted_byte", get_cost(days_.size())},
