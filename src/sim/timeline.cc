@@ -158,13 +158,14 @@ class Timeline {
     ASSIGN_OR_RETURN(const ArchivalModel::Night night,
                      archival_.RunNight(std::max(0.0, due_bytes), budget_));
     RunMaintenance(day, night.required_s);
+ const std::optional<LinkId> bottleneck = budget_.FindBottleneck(cluster_.topology());
 
     entry.update(
         {{"uploaded_bytes", uploaded_bytes},
          {"night_s", night.required_s},
          {"window_met", night.is_window_met},
          {"rewritten_bytes", compaction_.rewritten_bytes() - earlier_rewritten_bytes},
-         {"maintenance_budget_use", budget_.TakePeakUse()},
+         {"maintenance_bottleneck", bottleneck ? json(cluster_.topology().GetLinkName(*bottleneck)) : json()},
          {"degraded_stripes",
           std::round(cluster_.scale() * static_cast<double>(repair_.degraded_stripe_count()))}});
     for (size_t index = 0; index < kTrafficClassNames.size(); ++index) {

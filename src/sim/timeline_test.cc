@@ -93,7 +93,8 @@ compaction_threshold = 0.25
   cluster.timeline += "repair_share = 0.000005";
   const json starved = cluster.Simulate().value();
   EXPECT_GT(starved["recent_archived_footprint"].get<double>(), 1.4 / 0.75);
-  EXPECT_NEAR(starved["days"].back()["maintenance_budget_use"].get<double>(), 1, 1e-6);
+  EXPECT_THAT(starved["days"].back()["maintenance_bottleneck"].dump(), HasSubstr("uplink"));
+ EXPECT_TRUE(report["days"].back()["maintenance_bottleneck"].is_null());
 }
 
 TEST(TimelineTest, AMissedWindowLeavesReplicas) {

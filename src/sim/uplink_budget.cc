@@ -1,7 +1,6 @@
 #include "sim/uplink_budget.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/clock.h"
 #include "planning/plan_flows.h"
@@ -52,7 +51,6 @@ void UplinkBudget::StartDay(const Topology& topology, std::span<const double> cu
   accounts_.resize(topology.link_id_limit());
   for (LinkId link = 0; link < accounts_.size(); ++link) {
     Account& account = accounts_[link];
-    account.offered += bytes[link];
     account.credit = (keeps_credit ? account.credit : 0) + bytes[link];
     account.urgent_credit = std::min(account.urgent_credit, 0.0) + urgent_bytes[link];
   }
@@ -82,26 +80,18 @@ void UplinkBudget::Charge(const Topology& topology, const Plan& plan, TrafficCla
     if (traffic_class == TrafficClass::kRepair) {
       account.urgent_credit -= bytes;
       // Its excess over the base share is no debt.
-      const double base_bytes = std::clamp(account.credit, 0.0, bytes);
-      account.credit -= base_bytes;
-      account.used += base_bytes;
+      account.credit -= std::clamp(account.credit, 0.0, bytes);
     } else {
       account.credit -= bytes;
-      account.used += bytes;
     }
   }
 }
 
-double UplinkBudget::TakePeakUse() {
-  double peak_use = 0;
-  for (Account& account : accounts_) {
-    // A debt is use of the days that repay it.
-    const double debt = std::max(0.0, -account.credit);
-    const double used = std::exchange(account.used, debt) - debt;
-    const double offered = std::exchange(account.offered, 0);
-    if (offered > 0) peak_use = std::max(peak_use, std::min(1.0, used / offered));
-  }
-  return peak_use;
+std::optional<LinkId> UplinkBudget::FindBottleneck(const Topology& topology) const {
+  if (HasCredit()) return std::nullopt;
+  return std::ranges::min(topology.links(), {}, [&](LinkId link) {
+    return accounts_[link].credit / topology.link_rate(link);
+  });
 }
 
 }  // namespace stripeline

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,8 +34,8 @@ class UplinkBudget {
   void Charge(const Topology& topology, const Plan& plan, TrafficClass traffic_class);
   void AddUploads(double bytes) { traffic_[static_cast<size_t>(TrafficClass::kUpload)] += bytes; }
 
-  // Returns the largest part of an uplink's budget that maintenance has used since the last call.
-  double TakePeakUse();
+  // Returns the uplink with the largest debt relative to its rate, if one is overdrawn.
+  std::optional<LinkId> FindBottleneck(const Topology& topology) const;
   // Payload between racks since the start.
   const TrafficBytes& traffic() const { return traffic_; }
 
@@ -43,8 +44,6 @@ class UplinkBudget {
   struct Account {
     double credit = 0;
     double urgent_credit = 0;
-    double offered = 0;
-    double used = 0;
   };
 
   RepairShares::Options shares_;
