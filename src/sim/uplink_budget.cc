@@ -46,6 +46,8 @@ void UplinkBudget::StartDay(const Topology& topology, std::span<const double> cu
   };
   const std::vector<double> bytes = get_bytes(ShareClaim::kIdle);
   const std::vector<double> urgent_bytes = get_bytes(ShareClaim::kUrgent);
+  std::vector<double> base_bytes(topology.link_id_limit());
+  AddBytes(topology, shares_, ShareClaim::kBase, customer_rates, false, ToSeconds(24h) - night_s, base_bytes);
   // Real work is spread evenly, so it would not have left the other links idle meanwhile.
   const bool keeps_credit = !HasCredit();
   accounts_.resize(topology.link_id_limit());
@@ -53,6 +55,7 @@ void UplinkBudget::StartDay(const Topology& topology, std::span<const double> cu
     Account& account = accounts_[link];
     account.credit = (keeps_credit ? account.credit : 0) + bytes[link];
     account.urgent_credit = std::min(account.urgent_credit, 0.0) + urgent_bytes[link];
+ account.rebalancing_credit = std::min(account.rebalancing_credit, 0.0) + std::min(base_bytes[link], std::max(0.0, account.credit));
   }
 }
 
@@ -65,7 +68,7 @@ bool UplinkBudget::Admits(const Topology& topology, const Plan& plan,
   return std::ranges::all_of(ComputeLinkBytes(plan, topology), [&](const LinkBytes& load) {
     const Account& account = accounts_[load.link];
     return !IsUplink(load.link) ||
-           (traffic_class == TrafficClass::kRepair ? account.urgent_credit : account.credit) > 0;
+           (traffic_class == TrafficClass::kRepair ? account.urgent_credit : account.rebalancing_credit) > 0;
   });
 }
 
@@ -81,9 +84,13 @@ void UplinkBudget::Charge(const Topology& topology, const Plan& plan, TrafficCla
       account.urgent_credit -= bytes;
       // Its excess over the base share is no debt.
       account.credit -= std::clamp(account.credit, 0.0, bytes);
-    } else {
+    } else if (traffic_class == TrafficClass::kCompaction) {
       account.credit -= bytes;
+    } else {
+      account.rebalancing_credit -= bytes;
+      continue;
     }
+    account.rebalancing_credit = std::min(account.rebalancing_credit, std::max(0.0, account.credit));
   }
 }
 

@@ -29,7 +29,7 @@ class UplinkBudget {
 
   // Whether no uplink is overdrawn.
   bool HasCredit() const;
-  // Whether the uplinks of `plan` have credit for `traffic_class`.
+  // Whether the uplinks of `plan` have credit for `traffic_class`, which is kRepair or kRebalancing.
   bool Admits(const Topology& topology, const Plan& plan, TrafficClass traffic_class) const;
   void Charge(const Topology& topology, const Plan& plan, TrafficClass traffic_class);
   void AddUploads(double bytes) { traffic_[static_cast<size_t>(TrafficClass::kUpload)] += bytes; }
@@ -44,6 +44,8 @@ class UplinkBudget {
   struct Account {
     double credit = 0;
     double urgent_credit = 0;
+    // Rebalancing gets what compaction leaves of the base share, outside the night.
+    double rebalancing_credit = 0;
   };
 
   RepairShares::Options shares_;
