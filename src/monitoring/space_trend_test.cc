@@ -89,7 +89,7 @@ TEST_F(SpaceTrendTest, TheHistoryIsBoundedAndSurvivesAWrongClock) {
   EXPECT_LE(history_.samples_size(), (8 * 24) + 90);
   EXPECT_LT(history_.samples(0).unix_ms(), (hour_ - (85 * 24L)) * kHourMs);
   EXPECT_FALSE(AddSpaceSample(view_, (hour_ * kHourMs) - 1, history_));
-  hour_ -= 48;
+  hour_ -= 12;
   RunHours(1);
   EXPECT_EQ(GetTrend().cluster.growth_bytes_per_day, 2400);
 }

@@ -10,8 +10,9 @@ namespace stripeline {
 namespace {
 
 constexpr int kUploadSampleSize = 2000;
-// A night of this many blocks is cheap, and has too few stripes to stand for others.
+// A night of this many blocks is cheap, and has too few stripes to stand for many others.
 constexpr size_t kMaxSmallNightBlockCount = 500;
+constexpr int kMaxSmallNightAgeDays = 5;
 constexpr int kMaxSampleAgeDays = 120;
 // A night runs again once a rack has gained this much fill, or lost half of its free space.
 constexpr double kMaxFillChange = 0.15;
@@ -49,8 +50,8 @@ bool ArchivalModel::Upload(double bytes) {
 
 bool ArchivalModel::IsSampleStale() const {
   const std::vector<RackSpace>& racks = cluster_.racks();
-  if (is_small_night_ || admissions_.empty() || racks.size() != sampled_racks_.size() ||
-      cluster_.day() - sampled_day_ >= kMaxSampleAgeDays) {
+  if (admissions_.empty() || racks.size() != sampled_racks_.size() ||
+      cluster_.day() - sampled_day_ >= (is_small_night_ ? kMaxSmallNightAgeDays : kMaxSampleAgeDays)) {
     return true;
   }
   for (RackId rack = 0; rack < racks.size(); ++rack) {
@@ -125,8 +126,8 @@ void ArchivalModel::AddStripes(double bytes, UplinkBudget* budget) {
     std::array<LiveObjects, kStripeBlockCount> objects;
     for (size_t input = 0; input < objects.size(); ++input) {
       const BlockContents& block = contents_[admission.stripe.blocks[input]];
-      objects[input] = cluster_.CreateObjects(block.length, block.object_count,
-                                              object_seed_ + block.object_index);
+      objects[input] = cluster_.CreateObjects(block.length, block.object_count, object_seed_ + block.object_index);
+ objects[input].is_packed = block.is_packed;
       owed_bytes_ -= cluster_.scale() * block.length;
     }
     cluster_.AddStripe(admission.plan, objects);

@@ -59,7 +59,7 @@ class ArchivalModel {
   std::vector<Admission> admissions_;
   std::vector<RackSpace> sampled_racks_;
   std::vector<double> customer_rates_;
-  bool is_small_night_ = false;  // It serves only once.
+  bool is_small_night_ = false;
   int sampled_day_ = 0;
   double seconds_per_byte_ = 0;
   double archivable_fraction_ = 0;

@@ -119,7 +119,8 @@ void SampledCluster::RemoveStripe(SampledStripeId id) {
 
 LiveObjects SampledCluster::TakeObjects(SampledBlockId block_id) {
   SampledStripe& stripe = stripes_.at(block_id.stripe_id);
-  const LiveObjects objects = std::exchange(stripe.pieces.at(block_id.piece_index).objects, {});
+  LiveObjects& source = stripe.pieces.at(block_id.piece_index).objects;
+ const LiveObjects objects = std::exchange(source, {.is_packed = source.is_packed});
   if (stripe.SumLiveBytes() == 0) RemoveStripe(block_id.stripe_id);
   return objects;
 }
@@ -158,7 +159,7 @@ void SampledCluster::FillRecord(const SampledStripe& stripe, proto::StripeRecord
   record.clear_deleted_block_count();
   record.clear_deleted_block_bytes();
   for (const SampledPiece& piece : std::span(stripe.pieces).first(kStripeBlockCount)) {
-    if (piece.objects.count > 0) continue;
+    if (piece.objects.count > 0 || piece.objects.is_packed) continue;
     record.set_deleted_block_count(record.deleted_block_count() + 1);
     record.set_deleted_block_bytes(record.deleted_block_bytes() + piece.length);
   }
@@ -181,7 +182,8 @@ ProtectionGroup SampledCluster::MakeGroup(SampledStripeId id) const {
     block.set_piece_index(index);
     block.set_length(piece.length);
     if (index < kStripeBlockCount) {
-      block.set_deleted(piece.objects.count == 0);
+      block.set_is_packed(piece.objects.is_packed);
+ block.set_deleted(piece.objects.count == 0);
       block.set_deleted_bytes(piece.length - piece.objects.bytes);
     }
     if (piece.node == kNoNode) continue;

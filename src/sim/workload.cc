@@ -208,7 +208,8 @@ std::vector<BlockContents> SampleBlockContents(const ScenarioData& data, size_t 
     if (open.bytes < sizes.packed_bytes) continue;
     add_blocks(1, sizes.packed_bytes, blocks.size(),
                std::pow(static_cast<double>(open.bytes), 2) / open.squared_bytes);
-    open.bytes -= sizes.packed_bytes;
+    blocks.back().is_packed = true;
+ open.bytes -= sizes.packed_bytes;
     open.squared_bytes = std::pow(static_cast<double>(open.bytes), 2);
   }
   return blocks;
