@@ -23,7 +23,7 @@ Task<std::optional<proto::SpaceHistory>> FetchHistory(MetaClient& root) {
   co_return history;
 }
 
-Task<OldestDeletion> FetchOldestDeletion(MetaGroups& groups) {
+Task<OldestDeletion> FetchOldestDeletion(MetaGroups& groups, const ClusterViewWatcher& cluster) {
   const auto responses = co_await groups.CallAll(proto::GetOldestDeletionRequest(), kMetaTimeout);
   const int64_t now_unix_ms = GetUnixMilliseconds();
   const auto add_time = [&](int64_t unix_ms, std::optional<Duration>& age) {
@@ -31,7 +31,7 @@ Task<OldestDeletion> FetchOldestDeletion(MetaGroups& groups) {
     if (unix_ms == 0) return;
     age = std::max<Duration>(age.value_or(0s), std::chrono::milliseconds(now_unix_ms - unix_ms));
   };
-  OldestDeletion oldest{.is_complete = true};
+  OldestDeletion oldest{.is_complete = true, .retained_object_count = cluster.view().space().retained_object_count()};
   for (const auto& response : responses) {
     if (!response.ok() || response->is_lower_bound()) oldest.is_complete = false;
     if (!response.ok()) continue;
@@ -48,7 +48,7 @@ Task<SpaceReport> FetchSpaceReport(MetaGroups& groups, const ClusterViewWatcher&
   std::optional<proto::SpaceHistory> history;
   if (SupportsParallelScans(cluster)) {
     history = co_await FetchHistory(groups.root());
-    report.oldest_deletion = co_await FetchOldestDeletion(groups);
+    report.oldest_deletion = co_await FetchOldestDeletion(groups, cluster);
   }
   report.trend = ComputeSpaceTrend(cluster.view(), GetUnixMilliseconds(),
                                    std::move(history).value_or(proto::SpaceHistory()));
@@ -63,7 +63,7 @@ Task<void> SpaceMonitor::RunForever() {
       continue;
     }
     co_await RecordSample();
-    oldest_deletion_ = co_await FetchOldestDeletion(groups_);
+    oldest_deletion_ = co_await FetchOldestDeletion(groups_, cluster_);
     co_await Sleep(kPollInterval);
   }
 }

@@ -72,10 +72,11 @@ std::string FormatTrendPeriod(const SpaceTrend& trend) { return FormatAge(trend.
 
 std::string DescribeOldestDeletion(const OldestDeletion& oldest) {
   const std::optional<Duration> age = oldest.GetAge();
-  if (!age) return oldest.is_complete ? "no deleted byte is on a disk" : "unknown";
+  const std::string retained = oldest.retained_object_count == 0 ? "" : absl::StrCat("; not counting ", oldest.retained_object_count, " retained objects");
+  if (!age) return (oldest.is_complete ? "no deleted byte is on a disk" : "unknown") + retained;
   return absl::StrCat("the oldest byte on a disk was deleted ", oldest.is_complete ? "" : "at least ",
                       FormatAge(*age), " ago, and awaits ",
-                      age == oldest.hole_age ? "compaction" : "its node's delete");
+                      age == oldest.hole_age ? "compaction" : "its node's delete", retained);
 }
 
 std::vector<std::pair<std::string, std::string>> DescribeSpaceReport(const SpaceReport& report) {

@@ -15,6 +15,8 @@ struct OldestDeletion {
   std::optional<Duration> hole_age;
   std::optional<Duration> file_age;  // In a file that its node has yet to delete.
   bool is_complete = false;          // Otherwise older ones may exist.
+  // They can be undeleted, and count as deleted only once their retention ends.
+  int64_t retained_object_count = 0;
 
   std::optional<Duration> GetAge() const { return std::max(hole_age, file_age); }
 };
