@@ -43,7 +43,8 @@ std::vector<UplinkLoad> ListUplinkLoads(const NodeDirectory& directory,
                        .archival_rate = get_archival_rate(link)});
     }
   }
-  std::ranges::sort(loads, IsNaturallyLess, [](const UplinkLoad& load) { return load.rack + " " + load.direction; });
+  std::ranges::sort(loads, IsNaturallyLess,
+                    [](const UplinkLoad& load) { return load.rack + " " + load.direction; });
   return loads;
 }
 

@@ -119,9 +119,10 @@ std::string DescribeReadiness(const std::vector<ProcessHealth>& nodes, const Rol
   return absl::StrFormat("running without %d of its %d nodes", absent_count, nodes.size());
 }
 
-void PrintStatus(const json& status, const std::string& readiness, const std::vector<RoleHealth>& roles,
-                 const std::vector<ProcessHealth>& disks, const GroupHealth& groups,
-                 const proto::RedundancyReport& redundancy, const SpaceReport& space_report) {
+void PrintStatus(const json& status, const std::string& readiness,
+                 const std::vector<RoleHealth>& roles, const std::vector<ProcessHealth>& disks,
+                 const GroupHealth& groups, const proto::RedundancyReport& redundancy,
+                 const SpaceReport& space_report) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
   const auto size = [&](const char* name) { return FormatByteSize(space[name]); };
@@ -198,27 +199,26 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   requests.push_back(probe_groups());
   co_await WhenAll(std::move(requests));
   const std::string readiness = DescribeReadiness(nodes.processes, archivers, groups);
-  json status = {
-      {"cluster_id", EncodeHex(view.cluster().cluster_id())},
-      {"ready", readiness == "ready"},
-      {"policy_suspended", view.cluster().is_policy_suspended()},
-      {"deletes_frozen", view.cluster().deletes_frozen()},
-      {"cluster_version", view.cluster().format_version()},
-      {"upgrade", DescribeUpgrade(view)},
-      {"archiver_epoch", view.archiver().epoch()},
-      {"redundancy", DescribeRedundancyCounts(redundancy)},
-      {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},
-      {"metas", DescribeProcesses(metas.processes)},
-      {"metadata_groups", DescribeGroups(groups)},
-      {"archivers", DescribeProcesses(archivers.processes)},
-      {"gateways", DescribeProcesses(gateways.processes)},
-      {"space", DescribeSpace(view.space())}};
+  json status = {{"cluster_id", EncodeHex(view.cluster().cluster_id())},
+                 {"ready", readiness == "ready"},
+                 {"policy_suspended", view.cluster().is_policy_suspended()},
+                 {"deletes_frozen", view.cluster().deletes_frozen()},
+                 {"cluster_version", view.cluster().format_version()},
+                 {"upgrade", DescribeUpgrade(view)},
+                 {"archiver_epoch", view.archiver().epoch()},
+                 {"redundancy", DescribeRedundancyCounts(redundancy)},
+                 {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},
+                 {"metas", DescribeProcesses(metas.processes)},
+                 {"metadata_groups", DescribeGroups(groups)},
+                 {"archivers", DescribeProcesses(archivers.processes)},
+                 {"gateways", DescribeProcesses(gateways.processes)},
+                 {"space", DescribeSpace(view.space())}};
   status.update(ConvertToJson(space));
   if (context.is_json) {
     PrintJson(status);
   } else {
-    PrintStatus(status, readiness, {nodes, metas, archivers, gateways}, ListDiskHealth(connection.cluster),
-                groups, redundancy, space);
+    PrintStatus(status, readiness, {nodes, metas, archivers, gateways},
+                ListDiskHealth(connection.cluster), groups, redundancy, space);
   }
   co_return absl::OkStatus();
 }

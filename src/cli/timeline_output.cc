@@ -86,13 +86,17 @@ std::string FormatTimeline(const json& report) {
       report["recent_crossings_per_deleted_byte"].get<double>(),
       report["recent_days"].get<int64_t>(), report["missed_windows"].get<int64_t>(), days.size(),
       DescribeFullDay(report));
-  const auto waiting_count = std::ranges::count_if(days, [](const json& day) { return !day["maintenance_bottleneck"].is_null(); });
+  const auto waiting_count = std::ranges::count_if(
+      days, [](const json& day) { return !day["maintenance_bottleneck"].is_null(); });
   if (!days.empty() && !days.back()["maintenance_bottleneck"].is_null()) {
-    absl::StrAppendFormat(&text, "Compaction waited for an uplink on %d days, at last for %s\n", waiting_count, days.back()["maintenance_bottleneck"].get<std::string>());
+    absl::StrAppendFormat(&text, "Compaction waited for an uplink on %d days, at last for %s\n",
+                          waiting_count, days.back()["maintenance_bottleneck"].get<std::string>());
   }
   if (const json& day = report["first_full_rack_day"];
-      !day.is_null() && (!report["full_day"].is_null() || !report["projected_full_day"].is_null())) {
-    absl::StrAppendFormat(&text, "The first rack is full on day %d; nights can then slow down\n", day.get<int64_t>());
+      !day.is_null() &&
+      (!report["full_day"].is_null() || !report["projected_full_day"].is_null())) {
+    absl::StrAppendFormat(&text, "The first rack is full on day %d; nights can then slow down\n",
+                          day.get<int64_t>());
   }
   return text;
 }

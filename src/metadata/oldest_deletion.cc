@@ -29,8 +29,7 @@ Request MakeOldestRequest() {
   return request;
 }
 
-absl::Status FindOldestHole(const Reader& state,
-                            proto::GetOldestDeletionResponse& response) {
+absl::Status FindOldestHole(const Reader& state, proto::GetOldestDeletionResponse& response) {
   ASSIGN_OR_RETURN(const auto stripes,
                    ListSparseStripes(state, MakeOldestRequest<proto::ListSparseStripesRequest>()));
   ASSIGN_OR_RETURN(const auto blocks,
@@ -39,8 +38,10 @@ absl::Status FindOldestHole(const Reader& state,
     response.set_hole_unix_ms(GetEarlierTime(response.hole_unix_ms(), unix_ms));
     if (unix_ms == 0 || !HasCompactionIndex(state)) response.set_is_lower_bound(true);
   };
-  for (const proto::StripeDetail& detail : stripes.stripes()) add_time(GetFirstDeleteTime(detail.stripe()));
-  for (const proto::BlockRecord& block : blocks.blocks()) add_time(block.first_deleted_at_unix_ms());
+  for (const proto::StripeDetail& detail : stripes.stripes())
+    add_time(GetFirstDeleteTime(detail.stripe()));
+  for (const proto::BlockRecord& block : blocks.blocks())
+    add_time(block.first_deleted_at_unix_ms());
   return absl::OkStatus();
 }
 

@@ -95,7 +95,8 @@ void ExportSpaceMetrics(const SpaceReport& report, MetricWriter& writer) {
                     usage.GetDaysUntilFull().value_or(INFINITY) * ToSeconds(24h), labels);
   };
   export_usage("space_", report.trend.cluster, {});
-  for (const SpaceUsage& rack : report.trend.racks) export_usage("rack_", rack, {{"rack", rack.name}});
+  for (const SpaceUsage& rack : report.trend.racks)
+    export_usage("rack_", rack, {{"rack", rack.name}});
   writer.SetGauge("space_trend_period_seconds", "Up to a week", ToSeconds(report.trend.period));
   const OldestDeletion& oldest = report.oldest_deletion;
   writer.SetGauge("oldest_deletion_age_seconds", "Of deleted bytes that are still on a disk, or 0",

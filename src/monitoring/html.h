@@ -22,7 +22,8 @@ inline std::string RenderSegment(const char* kind, double percent) {
   return absl::StrFormat(R"(<div class="%s" style="width:%.1f%%"></div>)", kind, percent);
 }
 
-inline std::string RenderMetric(const char* id, const std::string& label, const std::string& value) {
+inline std::string RenderMetric(const char* id, const std::string& label,
+                                const std::string& value) {
   return absl::StrFormat(R"(<div><dt>%s</dt><dd id="%s">%s</dd></div>)", label, id,
                          EscapeHtml(value));
 }

@@ -23,14 +23,16 @@ std::string RenderChart(const proto::SpaceHistory& history) {
   if (span_ms == 0 || max_bytes == 0) return "";
   std::string points;
   for (const proto::SpaceSample& sample : history.samples()) {
-    absl::StrAppendFormat(&points, " %.2f,%.2f",
-                          GetPercent(static_cast<double>(sample.unix_ms() - first_unix_ms), span_ms),
-                          100 - GetPercent(static_cast<double>(sample.stored_bytes()), max_bytes));
+    absl::StrAppendFormat(
+        &points, " %.2f,%.2f",
+        GetPercent(static_cast<double>(sample.unix_ms() - first_unix_ms), span_ms),
+        100 - GetPercent(static_cast<double>(sample.stored_bytes()), max_bytes));
   }
   return absl::StrFormat(
       R"(<small>Stored since %s, up to %s</small><svg id="space-chart" viewBox="0 0 100 100" )"
       R"(preserveAspectRatio="none"><polygon points="0,100%s 100,100"/></svg>)",
-      absl::FormatTime("%Y-%m-%d %H:%M UTC", absl::FromUnixMillis(first_unix_ms), absl::UTCTimeZone()),
+      absl::FormatTime("%Y-%m-%d %H:%M UTC", absl::FromUnixMillis(first_unix_ms),
+                       absl::UTCTimeZone()),
       FormatByteSize(max_bytes), points);
 }
 

@@ -31,7 +31,8 @@ Task<OldestDeletion> FetchOldestDeletion(MetaGroups& groups, const ClusterViewWa
     if (unix_ms == 0) return;
     age = std::max<Duration>(age.value_or(0s), std::chrono::milliseconds(now_unix_ms - unix_ms));
   };
-  OldestDeletion oldest{.is_complete = true, .retained_object_count = cluster.view().space().retained_object_count()};
+  OldestDeletion oldest{.is_complete = true,
+                        .retained_object_count = cluster.view().space().retained_object_count()};
   for (const auto& response : responses) {
     if (!response.ok() || response->is_lower_bound()) oldest.is_complete = false;
     if (!response.ok()) continue;

@@ -11,8 +11,8 @@ namespace stripeline {
 // Asks the metadata service, so it needs no archiver. Returns within a few seconds.
 Task<SpaceReport> FetchSpaceReport(MetaGroups& groups, const ClusterViewWatcher& cluster);
 
-// Records the history of disk space in the root group, and keeps a report for the metrics. Used from
-// the leader's event loop; it and its arguments live until the process ends.
+// Records the history of disk space in the root group, and keeps a report for the metrics. Used
+// from the leader's event loop; it and its arguments live until the process ends.
 class SpaceMonitor {
  public:
   SpaceMonitor(MetaGroups& groups, const ClusterViewWatcher& cluster)

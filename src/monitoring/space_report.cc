@@ -31,14 +31,14 @@ std::string DescribeGrowth(const SpaceTrend& trend) {
 }
 
 std::string DescribeRacks(std::vector<SpaceUsage> racks) {
-  std::erase_if(racks, [](const SpaceUsage& rack) { return rack.used_bytes + rack.free_bytes == 0; });
+  std::erase_if(racks,
+                [](const SpaceUsage& rack) { return rack.used_bytes + rack.free_bytes == 0; });
   if (racks.empty()) return "none is up";
   const auto [emptiest, fullest] = std::ranges::minmax(racks, {}, &SpaceUsage::GetFill);
   std::string text = absl::StrFormat("%.0f%% (%s) to %.0f%% (%s) full", 100 * emptiest.GetFill(),
                                      emptiest.name, 100 * fullest.GetFill(), fullest.name);
-  const SpaceUsage first = std::ranges::min(racks, {}, [](const SpaceUsage& rack) {
-    return rack.GetDaysUntilFull().value_or(INFINITY);
-  });
+  const SpaceUsage first = std::ranges::min(
+      racks, {}, [](const SpaceUsage& rack) { return rack.GetDaysUntilFull().value_or(INFINITY); });
   if (first.GetDaysUntilFull()) {
     absl::StrAppend(&text, "; ", first.name, " fills first, in ", FormatTimeUntilFull(first));
   }
@@ -72,10 +72,13 @@ std::string FormatTrendPeriod(const SpaceTrend& trend) { return FormatAge(trend.
 
 std::string DescribeOldestDeletion(const OldestDeletion& oldest) {
   const std::optional<Duration> age = oldest.GetAge();
-  const std::string retained = oldest.retained_object_count == 0 ? "" : absl::StrCat("; not counting ", oldest.retained_object_count, " retained objects");
+  const std::string retained =
+      oldest.retained_object_count == 0
+          ? ""
+          : absl::StrCat("; not counting ", oldest.retained_object_count, " retained objects");
   if (!age) return (oldest.is_complete ? "no deleted byte is on a disk" : "unknown") + retained;
-  return absl::StrCat("the oldest byte on a disk was deleted ", oldest.is_complete ? "" : "at least ",
-                      FormatAge(*age), " ago, and awaits ",
+  return absl::StrCat("the oldest byte on a disk was deleted ",
+                      oldest.is_complete ? "" : "at least ", FormatAge(*age), " ago, and awaits ",
                       age == oldest.hole_age ? "compaction" : "its node's delete", retained);
 }
 

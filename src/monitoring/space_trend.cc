@@ -61,7 +61,8 @@ void RemoveFutureSamples(int64_t now_unix_ms, proto::SpaceHistory& history) {
   }
 }
 
-// Sets the growth of `usage` from the last sample and an earlier one. Returns the time between them.
+// Sets the growth of `usage` from the last sample and an earlier one. Returns the time between
+// them.
 Duration MeasureGrowth(const proto::SpaceHistory& history,
                        absl::FunctionRef<int64_t(const proto::SpaceSample&)> get_bytes,
                        SpaceUsage& usage) {

@@ -97,8 +97,9 @@ TEST_F(SpaceTrendTest, TheHistoryIsBoundedAndSurvivesAWrongClock) {
 TEST(OldestDeletionTest, AnIncompleteAnswerIsNeverAllClear) {
   EXPECT_EQ(DescribeOldestDeletion({.is_complete = true}), "no deleted byte is on a disk");
   EXPECT_EQ(DescribeOldestDeletion({}), "unknown");
-  EXPECT_EQ(DescribeOldestDeletion({.hole_age = 1h, .file_age = 72h}),
-            "the oldest byte on a disk was deleted at least 3 days ago, and awaits its node's delete");
+  EXPECT_EQ(
+      DescribeOldestDeletion({.hole_age = 1h, .file_age = 72h}),
+      "the oldest byte on a disk was deleted at least 3 days ago, and awaits its node's delete");
 }
 
 }  // namespace

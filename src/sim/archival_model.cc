@@ -51,7 +51,8 @@ bool ArchivalModel::Upload(double bytes) {
 bool ArchivalModel::IsSampleStale() const {
   const std::vector<RackSpace>& racks = cluster_.racks();
   if (admissions_.empty() || racks.size() != sampled_racks_.size() ||
-      cluster_.day() - sampled_day_ >= (is_small_night_ ? kMaxSmallNightAgeDays : kMaxSampleAgeDays)) {
+      cluster_.day() - sampled_day_ >=
+          (is_small_night_ ? kMaxSmallNightAgeDays : kMaxSampleAgeDays)) {
     return true;
   }
   for (RackId rack = 0; rack < racks.size(); ++rack) {
@@ -66,7 +67,9 @@ bool ArchivalModel::IsSampleStale() const {
 }
 
 absl::Status ArchivalModel::SampleNight(double due_bytes) {
-  if (is_small_night_) std::ranges::rotate(contents_, contents_.begin() + static_cast<ptrdiff_t>(random_.DrawIndex(contents_.size())));
+  if (is_small_night_)
+    std::ranges::rotate(
+        contents_, contents_.begin() + static_cast<ptrdiff_t>(random_.DrawIndex(contents_.size())));
   admissions_.clear();
   added_stripe_count_ = 0;
   sampled_racks_ = cluster_.racks();
@@ -126,8 +129,9 @@ void ArchivalModel::AddStripes(double bytes, UplinkBudget* budget) {
     std::array<LiveObjects, kStripeBlockCount> objects;
     for (size_t input = 0; input < objects.size(); ++input) {
       const BlockContents& block = contents_[admission.stripe.blocks[input]];
-      objects[input] = cluster_.CreateObjects(block.length, block.object_count, object_seed_ + block.object_index);
- objects[input].is_packed = block.is_packed;
+      objects[input] = cluster_.CreateObjects(block.length, block.object_count,
+                                              object_seed_ + block.object_index);
+      objects[input].is_packed = block.is_packed;
       owed_bytes_ -= cluster_.scale() * block.length;
     }
     cluster_.AddStripe(admission.plan, objects);
@@ -154,9 +158,11 @@ absl::StatusOr<ArchivalModel::Night> ArchivalModel::RunNight(double due_bytes,
 absl::StatusOr<bool> ArchivalModel::LoadArchivedBytes(double bytes) {
   const double step_bytes = kLoadedFillPerStep * cluster_.SumSpace().capacity_bytes;
   const auto night_bytes = static_cast<double>(scenario_.data.cold_bytes);
-  const double max_sample_bytes = static_cast<double>(kLoadedSampleBlockCount) * std::ranges::max(contents_, {}, &BlockContents::length).length;
+  const double max_sample_bytes = static_cast<double>(kLoadedSampleBlockCount) *
+                                  std::ranges::max(contents_, {}, &BlockContents::length).length;
   for (; bytes > 0; bytes -= step_bytes) {
-    if (IsSampleStale()) RETURN_IF_ERROR(SampleNight(std::max(night_bytes, std::min(bytes, max_sample_bytes))));
+    if (IsSampleStale())
+      RETURN_IF_ERROR(SampleNight(std::max(night_bytes, std::min(bytes, max_sample_bytes))));
     if (admissions_.empty() || cluster_.SumSpace().GetFreeBytes() <= 0) return false;
     AddStripes(std::min(bytes, step_bytes), nullptr);
     cluster_.UpdateNodeStates();

@@ -103,7 +103,8 @@ void CompactionModel::UpdateStripe(const SlotReuse& update) {
                        .new_block = {.length = piece.length, .node = piece.node}});
   }
   const uint32_t parity_length =
-      std::ranges::max(std::span(stripe.pieces).first(kStripeBlockCount), {}, &SampledPiece::length).length;
+      std::ranges::max(std::span(stripe.pieces).first(kStripeBlockCount), {}, &SampledPiece::length)
+          .length;
   std::array<StoredBlock, kStripeParityCount> parities;
   for (size_t row = 0; row < parities.size(); ++row) {
     SampledPiece& parity = stripe.pieces.at(kStripeBlockCount + row);
@@ -111,7 +112,8 @@ void CompactionModel::UpdateStripe(const SlotReuse& update) {
   }
   if (stripe.SumLiveBytes() == stripe.SumDataBytes()) stripe.first_delete_day = -1;
   cluster_.AddStripe(stripe);
-  budget_.Charge(cluster_.topology(), PlanStripeUpdate(parities, changes, parity_length, cluster_.topology()),
+  budget_.Charge(cluster_.topology(),
+                 PlanStripeUpdate(parities, changes, parity_length, cluster_.topology()),
                  TrafficClass::kCompaction);
 }
 

@@ -11,8 +11,8 @@
 
 namespace stripeline {
 
-// Compaction in a timeline. The product's policy chooses the stripes, fills their slots and regroups
-// their blocks.
+// Compaction in a timeline. The product's policy chooses the stripes, fills their slots and
+// regroups their blocks.
 class CompactionModel {
  public:
   // The references must outlive the model.

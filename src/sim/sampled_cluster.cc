@@ -120,7 +120,7 @@ void SampledCluster::RemoveStripe(SampledStripeId id) {
 LiveObjects SampledCluster::TakeObjects(SampledBlockId block_id) {
   SampledStripe& stripe = stripes_.at(block_id.stripe_id);
   LiveObjects& source = stripe.pieces.at(block_id.piece_index).objects;
- const LiveObjects objects = std::exchange(source, {.is_packed = source.is_packed});
+  const LiveObjects objects = std::exchange(source, {.is_packed = source.is_packed});
   if (stripe.SumLiveBytes() == 0) RemoveStripe(block_id.stripe_id);
   return objects;
 }
@@ -183,7 +183,7 @@ ProtectionGroup SampledCluster::MakeGroup(SampledStripeId id) const {
     block.set_length(piece.length);
     if (index < kStripeBlockCount) {
       block.set_is_packed(piece.objects.is_packed);
- block.set_deleted(piece.objects.count == 0);
+      block.set_deleted(piece.objects.count == 0);
       block.set_deleted_bytes(piece.length - piece.objects.bytes);
     }
     if (piece.node == kNoNode) continue;

@@ -19,7 +19,7 @@ struct LiveObjects {
   uint32_t bytes = 0;
   uint32_t count = 0;
   float next_delete_day = 0;
- bool is_packed = false;
+  bool is_packed = false;
 };
 
 struct SampledPiece {

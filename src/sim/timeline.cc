@@ -74,7 +74,7 @@ RepairShares::Options GetMaintenanceShares(const ScenarioTimeline& timeline) {
   const ClusterConfig defaults;
   return {.base_share = timeline.repair_share.value_or(defaults.repair_share),
           .urgent_share = timeline.repair_share.value_or(defaults.urgent_repair_share),
- .headroom_fraction = LedgerOptions().headroom_fraction};
+          .headroom_fraction = LedgerOptions().headroom_fraction};
 }
 
 class Timeline {
@@ -158,14 +158,15 @@ class Timeline {
     ASSIGN_OR_RETURN(const ArchivalModel::Night night,
                      archival_.RunNight(std::max(0.0, due_bytes), budget_));
     RunMaintenance(day, night.required_s);
- const std::optional<LinkId> bottleneck = budget_.FindBottleneck(cluster_.topology());
+    const std::optional<LinkId> bottleneck = budget_.FindBottleneck(cluster_.topology());
 
     entry.update(
         {{"uploaded_bytes", uploaded_bytes},
          {"night_s", night.required_s},
          {"window_met", night.is_window_met},
          {"rewritten_bytes", compaction_.rewritten_bytes() - earlier_rewritten_bytes},
-         {"maintenance_bottleneck", bottleneck ? json(cluster_.topology().GetLinkName(*bottleneck)) : json()},
+         {"maintenance_bottleneck",
+          bottleneck ? json(cluster_.topology().GetLinkName(*bottleneck)) : json()},
          {"degraded_stripes",
           std::round(cluster_.scale() * static_cast<double>(repair_.degraded_stripe_count()))}});
     for (size_t index = 0; index < kTrafficClassNames.size(); ++index) {
@@ -181,8 +182,7 @@ class Timeline {
     const Topology& topology = cluster_.topology();
     std::vector<double> customer_rates = archival_.customer_rates();
     customer_rates.resize(topology.link_id_limit());
-    budget_.StartDay(topology, customer_rates,
-                     std::min(night_s, ToSeconds(GetWindow(scenario_))));
+    budget_.StartDay(topology, customer_rates, std::min(night_s, ToSeconds(GetWindow(scenario_))));
     repair_.LoseRandomPieces(timeline_.yearly_disk_failure_rate / kDaysPerYear);
     for (const uint32_t loss_day : timeline_.rack_loss_days) {
       if (loss_day == day) repair_.LoseRandomRack();
@@ -226,7 +226,9 @@ class Timeline {
 
   // Returns the day on which the first rack is full, or would be at its recent growth, or null.
   json FindFirstFullRackDay(size_t recent_count) const {
-    const auto get_fills = [](const json& day) { return day["rack_fills"].get<std::vector<double>>(); };
+    const auto get_fills = [](const json& day) {
+      return day["rack_fills"].get<std::vector<double>>();
+    };
     for (const json& day : days_) {
       if (std::ranges::max(get_fills(day)) >= kFullRackFill) return day["day"];
     }
@@ -271,7 +273,7 @@ class Timeline {
         {"full_day", full_day_ ? json(*full_day_) : json()},
         {"projected_full_day", ProjectFullDay(recent_count)},
         {"first_full_rack_day", FindFirstFullRackDay(recent_count)},
- {"missed_windows",
+        {"missed_windows",
          std::ranges::count_if(days_, [](const json& day) { return day["window_met"] == false; })},
         {"cross_rack_bytes", traffic},
         {"crossings_per_deleted_byte", get_cost(days_.size())},

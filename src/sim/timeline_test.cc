@@ -94,7 +94,7 @@ compaction_threshold = 0.25
   const json starved = cluster.Simulate().value();
   EXPECT_GT(starved["recent_archived_footprint"].get<double>(), 1.4 / 0.75);
   EXPECT_THAT(starved["days"].back()["maintenance_bottleneck"].dump(), HasSubstr("uplink"));
- EXPECT_TRUE(report["days"].back()["maintenance_bottleneck"].is_null());
+  EXPECT_TRUE(report["days"].back()["maintenance_bottleneck"].is_null());
 }
 
 TEST(TimelineTest, AMissedWindowLeavesReplicas) {

@@ -17,8 +17,9 @@ void AddBytes(const Topology& topology, RepairShares::Options options, ShareClai
               std::vector<double>& bytes) {
   std::vector<Flow> flows;
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
-    flows.push_back({.source = topology.nodes_in_rack(rack).front(),
-                     .destination = topology.nodes_in_rack((rack + 1) % topology.rack_count()).front()});
+    flows.push_back(
+        {.source = topology.nodes_in_rack(rack).front(),
+         .destination = topology.nodes_in_rack((rack + 1) % topology.rack_count()).front()});
   }
   RepairShares shares(topology, options);
   shares.CountPlan(flows, claim, 1);
@@ -29,7 +30,8 @@ void AddBytes(const Topology& topology, RepairShares::Options options, ShareClai
   for (const LinkId link : topology.links()) {
     if (!IsUplink(link)) continue;
     const double rate = topology.link_rate(link);
-    const double free_rate = std::max(0.0, (options.headroom_fraction * rate) - customer_rates[link]);
+    const double free_rate =
+        std::max(0.0, (options.headroom_fraction * rate) - customer_rates[link]);
     bytes[link] += kPayloadFraction * seconds * std::min(shares.GetShare(link) * rate, free_rate);
   }
 }
@@ -47,7 +49,8 @@ void UplinkBudget::StartDay(const Topology& topology, std::span<const double> cu
   const std::vector<double> bytes = get_bytes(ShareClaim::kIdle);
   const std::vector<double> urgent_bytes = get_bytes(ShareClaim::kUrgent);
   std::vector<double> base_bytes(topology.link_id_limit());
-  AddBytes(topology, shares_, ShareClaim::kBase, customer_rates, false, ToSeconds(24h) - night_s, base_bytes);
+  AddBytes(topology, shares_, ShareClaim::kBase, customer_rates, false, ToSeconds(24h) - night_s,
+           base_bytes);
   // Real work is spread evenly, so it would not have left the other links idle meanwhile.
   const bool keeps_credit = !HasCredit();
   accounts_.resize(topology.link_id_limit());
@@ -55,7 +58,8 @@ void UplinkBudget::StartDay(const Topology& topology, std::span<const double> cu
     Account& account = accounts_[link];
     account.credit = (keeps_credit ? account.credit : 0) + bytes[link];
     account.urgent_credit = std::min(account.urgent_credit, 0.0) + urgent_bytes[link];
- account.rebalancing_credit = std::min(account.rebalancing_credit, 0.0) + std::min(base_bytes[link], std::max(0.0, account.credit));
+    account.rebalancing_credit = std::min(account.rebalancing_credit, 0.0) +
+                                 std::min(base_bytes[link], std::max(0.0, account.credit));
   }
 }
 
@@ -68,7 +72,8 @@ bool UplinkBudget::Admits(const Topology& topology, const Plan& plan,
   return std::ranges::all_of(ComputeLinkBytes(plan, topology), [&](const LinkBytes& load) {
     const Account& account = accounts_[load.link];
     return !IsUplink(load.link) ||
-           (traffic_class == TrafficClass::kRepair ? account.urgent_credit : account.rebalancing_credit) > 0;
+           (traffic_class == TrafficClass::kRepair ? account.urgent_credit
+                                                   : account.rebalancing_credit) > 0;
   });
 }
 
@@ -90,7 +95,8 @@ void UplinkBudget::Charge(const Topology& topology, const Plan& plan, TrafficCla
       account.rebalancing_credit -= bytes;
       continue;
     }
-    account.rebalancing_credit = std::min(account.rebalancing_credit, std::max(0.0, account.credit));
+    account.rebalancing_credit =
+        std::min(account.rebalancing_credit, std::max(0.0, account.credit));
   }
 }
 

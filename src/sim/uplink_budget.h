@@ -29,7 +29,8 @@ class UplinkBudget {
 
   // Whether no uplink is overdrawn.
   bool HasCredit() const;
-  // Whether the uplinks of `plan` have credit for `traffic_class`, which is kRepair or kRebalancing.
+  // Whether the uplinks of `plan` have credit for `traffic_class`, which is kRepair or
+  // kRebalancing.
   bool Admits(const Topology& topology, const Plan& plan, TrafficClass traffic_class) const;
   void Charge(const Topology& topology, const Plan& plan, TrafficClass traffic_class);
   void AddUploads(double bytes) { traffic_[static_cast<size_t>(TrafficClass::kUpload)] += bytes; }

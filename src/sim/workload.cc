@@ -209,7 +209,7 @@ std::vector<BlockContents> SampleBlockContents(const ScenarioData& data, size_t 
     add_blocks(1, sizes.packed_bytes, blocks.size(),
                std::pow(static_cast<double>(open.bytes), 2) / open.squared_bytes);
     blocks.back().is_packed = true;
- open.bytes -= sizes.packed_bytes;
+    open.bytes -= sizes.packed_bytes;
     open.squared_bytes = std::pow(static_cast<double>(open.bytes), 2);
   }
   return blocks;

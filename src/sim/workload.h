@@ -28,7 +28,7 @@ struct BlockContents {
   // As many equal objects would make its deleted bytes vary as much as its real ones do.
   uint32_t object_count = 1;
   uint32_t object_index = 0;  // Equal for the blocks of one object; unique for a packed block.
- bool is_packed = false;
+  bool is_packed = false;
 };
 
 // Returns at least `block_count` blocks in write order. Block sizes depend on what the cluster

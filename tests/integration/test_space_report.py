@@ -15,7 +15,12 @@ from support.status_page import fetch_page, get_leader
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster) -> Cluster:
-    cluster: Cluster = create_module_cluster(rack_count=5, nodes_per_rack=4, pack_objects=False, settings="[maintenance]\ncompaction_threshold = 1")
+    cluster: Cluster = create_module_cluster(
+        rack_count=5,
+        nodes_per_rack=4,
+        pack_objects=False,
+        settings="[maintenance]\ncompaction_threshold = 1",
+    )
     wait_until(lambda: get_capacity(cluster)["growth_bytes_per_day"] == 0, "the first sample")
     return cluster
 
@@ -60,7 +65,9 @@ def test_trend_survives_a_restart_of_the_archivers(cluster: Cluster) -> None:
     assert [rack["name"] for rack in status["racks"]] == ["r0", "r1", "r2", "r3", "r4"]
     names = [node["name"] for node in status["nodes"]]
     assert names == sorted(names)
-    assert re.search(r"(?m)^Growth +\+.* a day over the last .*; full in ", cluster.run("status").stdout)
+    assert re.search(
+        r"(?m)^Growth +\+.* a day over the last .*; full in ", cluster.run("status").stdout
+    )
     page = fetch_page(cluster, leader)
     assert page.count('class="rack-space"') == 5 and 'id="space-chart"' in page
 
