@@ -82,9 +82,11 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--plot", type=Path, default=Path("frontier.png"))
     arguments = parser.parse_args()
-    cases = itertools.product(arguments.scenarios, arguments.binary, arguments.thresholds)
+    cases = itertools.product(
+        arguments.scenarios, arguments.binary, arguments.thresholds, [arguments.setting]
+    )
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        points = list(pool.map(lambda case: simulate_point(*case, arguments.setting), cases))
+        points = list(pool.map(lambda case: simulate_point(*case), cases))
     plot_points(points, arguments.plot)
 
 

@@ -37,6 +37,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [The model](model.md)
 - [Slow machines](slow-machines.md)
 - [Forecasting a whole night from a sample](forecast-sampling.md)
+- [A year in the model](timeline.md)
+- [Days until full, and the oldest deleted byte](space-trend.md)
 
 ## Flows, leases and commits
 

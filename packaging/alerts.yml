@@ -95,6 +95,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has under 5% of its space left."
+      - alert: StripelineClusterFillingUp
+        expr: >
+          stripeline_archiver_space_until_full_seconds < 30 * 86400
+          and stripeline_archiver_space_trend_period_seconds >= 86400
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disks will be full in {{ $value | humanizeDuration }}. See `stripeline status`."
 
   - name: stripeline-archival
     rules:

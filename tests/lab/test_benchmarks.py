@@ -25,6 +25,8 @@ RUNS = {
     "block_fill.py --buckets 40 --gateways 2 --objects 500 --preload 0.02": '"stripe_count": [1-9]',
     "compaction.py --mix small --size-mib 8 --racks 5 --nodes-per-rack 4 --rounds 2 "
     "--max-block-size 64KiB --setting 'compaction_threshold = 0.05'": "every byte is exact",
+    f"compaction_frontier.py {REPOSITORY_DIRECTORY}/tests/lab/small_timeline.toml --thresholds 0.2 "
+    f"--binary current={BINARY_DIRECTORY}/stripeline": '"crossings_per_deleted_byte": [1-9]',
     "compare_s3.py --systems stripeline-https --runs 1 --scale 0.002 --rows 4k$": (
         '"row": "degraded-4k"'
     ),
@@ -58,6 +60,8 @@ RUNS = {
     ),
     "repair_speed.py --blocks 300 --block-kib 4": "drain of pieces",
     "slow_racks.py retire --blocks 100 --racks 6 --block-kib 4": '"rebuild": {"mib"',
+    "timeline_check.py --days 1 --initial-mib 6 --daily-mib 2 --deleted-fraction 0.4 --racks 5 "
+    "--max-block-size 64KiB": "cross_rack_per_deleted_byte: real=",
     "store_benchmark --directory . --seconds 0.02": "cached read",
 }
 # These are run by a script of RUNS, or by a test of their own.
