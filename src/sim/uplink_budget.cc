@@ -16,6 +16,7 @@ void AddBytes(const Topology& topology, RepairShares::Options options, ShareClai
               std::span<const double> customer_rates, bool is_archiving, double seconds,
               std::vector<double>& bytes) {
   std::vector<Flow> flows;
+  flows.reserve(topology.rack_count());
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     flows.push_back(
         {.source = topology.nodes_in_rack(rack).front(),
