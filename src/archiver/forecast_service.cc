@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "archiver/job_forecast.h"
 #include "base/ids.h"
 
 namespace stripeline {
@@ -17,7 +16,7 @@ constexpr Duration kAbandonTimeout = kPollWait + 2s;
 }  // namespace
 
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastService::PollForecast(
-    proto::PlanJobRequest request, std::optional<Duration> window) {
+    proto::PlanJobRequest request, ForecastWindow window) {
   const bool is_polled = !request.forecast_id().empty();
   const std::string forecast_id = is_polled ? request.forecast_id() : RawId::Generate().ToBytes();
   const auto [position, is_new] = entries_.try_emplace(forecast_id, std::make_shared<Entry>());
@@ -42,8 +41,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastService::PollForecast(
 }
 
 Task<void> ForecastService::RunForecast(std::shared_ptr<Entry> entry,
-                                        proto::ArchiveSelection selection,
-                                        std::optional<Duration> window) {
+                                        proto::ArchiveSelection selection, ForecastWindow window) {
   const Semaphore::Permit lock = co_await run_lock_.Acquire();
   entry->result =
       co_await ForecastJob(services_, std::move(selection), window, entry->stop_source.get_token());

@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <string>
 
+#include "archiver/job_forecast.h"
 #include "archiver/leader_services.h"
 #include "proto/archiver.pb.h"
 
@@ -23,7 +24,7 @@ class ForecastService {
   // Starts the forecast unless it is known, and waits a second for it. Without a `forecast_id` it
   // waits for the result.
   Task<absl::StatusOr<proto::PlanJobResponse>> PollForecast(proto::PlanJobRequest request,
-                                                            std::optional<Duration> window);
+                                                            ForecastWindow window);
 
  private:
   struct Entry {
@@ -34,7 +35,7 @@ class ForecastService {
   };
 
   Task<void> RunForecast(std::shared_ptr<Entry> entry, proto::ArchiveSelection selection,
-                         std::optional<Duration> window);
+                         ForecastWindow window);
   Task<void> RemoveWhenAbandoned(std::string forecast_id);
 
   LeaderServices& services_;

@@ -1,7 +1,5 @@
 #include "archiver/group_loader.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -115,46 +113,80 @@ Task<absl::Status> GroupLoader::MatchPrefix(const proto::SelectColdBlocksRespons
   for (const proto::ColdBlock& cold : page.blocks()) {
     if (cold.has_prefix()) {
       prefix_block_ids_.insert(cold.block().block_id());
-    } else if (cold.block().is_packed() && !has_listed_objects_) {
+    } else if (cold.block().is_packed() && !has_listed_objects_ && !cold.is_only_for_lifecycle() &&
+               !cold.is_transition_due()) {
       CO_RETURN_IF_ERROR(co_await ListPrefixObjects());
     }
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> GroupLoader::ListPrefixObjects() {
-  proto::SlotMap slots;
-  if (monitor_.group_count() > 1) {
-    CO_ASSIGN_OR_RETURN(slots, co_await Call(proto::GetSlotMapRequest(), kRootGroup));
-  }
-  if (HaveSlotsMoved(slots)) {
-    SelectionQuery::PrefixListing& listing = *query_.prefix_listing;
-    const Semaphore::Permit lock = co_await listing.lock.Acquire();
-    while (!listing.block_ids) {
-      SlotCoverage coverage;
-      absl::flat_hash_set<std::string> block_ids;
-      for (GroupId group = 0; group < monitor_.group_count(); ++group) {
-        CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group, coverage, block_ids));
+Task<absl::Status> GroupLoader::MatchTransitions(const proto::SelectColdBlocksResponse& page) {
+  transition_decisions_.clear();
+  for (const proto::ColdBlock& cold : page.blocks()) {
+    bool is_due = cold.is_transition_due();
+    for (const std::string& entry : cold.due_prefixes()) {
+      if (is_due) break;
+      if (!due_prefix_block_ids_.contains(entry)) {
+        const size_t separator_index = entry.find('\0');
+        CO_ASSIGN_OR_RETURN(auto block_ids,
+                            co_await FindPackedBlocks(entry.substr(0, separator_index),
+                                                      entry.substr(separator_index + 1)));
+        due_prefix_block_ids_[entry] = std::move(block_ids);
       }
-      if (coverage.IsComplete()) listing.block_ids = std::move(block_ids);
-      if (!coverage.IsComplete()) co_await Sleep(kListingRetryDelay);
+      is_due = due_prefix_block_ids_[entry].contains(cold.block().block_id());
     }
-    for (const std::string& block_id : *listing.block_ids) {
-      if (GetOwnerGroup(block_id) == group_) prefix_block_ids_.insert(block_id);
+    if (is_due || cold.is_only_for_lifecycle()) {
+      transition_decisions_[cold.block().block_id()] = is_due;
     }
-  } else {
-    SlotCoverage coverage;
-    CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group_, coverage, prefix_block_ids_));
   }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> GroupLoader::ListPrefixObjects() {
+  CO_ASSIGN_OR_RETURN(auto block_ids,
+                      co_await FindPackedBlocks(selection_.bucket(), selection_.prefix()));
+  prefix_block_ids_.merge(block_ids);
   has_listed_objects_ = true;
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> GroupLoader::ListPackedBlocks(GroupId group, SlotCoverage& coverage,
-                                                 absl::flat_hash_set<std::string>& block_ids) {
+Task<absl::StatusOr<absl::flat_hash_set<std::string>>> GroupLoader::FindPackedBlocks(
+    std::string bucket, std::string prefix) {
   proto::ListPackedBlocksRequest request;
-  request.set_bucket(selection_.bucket());
-  request.set_prefix(selection_.prefix());
+  request.set_bucket(bucket);
+  request.set_prefix(prefix);
+  proto::SlotMap slots;
+  if (monitor_.group_count() > 1) {
+    CO_ASSIGN_OR_RETURN(slots, co_await Call(proto::GetSlotMapRequest(), kRootGroup));
+  }
+  absl::flat_hash_set<std::string> own_block_ids;
+  if (!HaveSlotsMoved(slots)) {
+    SlotCoverage coverage;
+    CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group_, request, coverage, own_block_ids));
+    co_return own_block_ids;
+  }
+  const Semaphore::Permit lock = co_await query_.prefix_listing->lock.Acquire();
+  auto& listing = query_.prefix_listing->block_ids[{bucket, prefix}];
+  while (!listing) {
+    SlotCoverage coverage;
+    absl::flat_hash_set<std::string> block_ids;
+    for (GroupId group = 0; group < monitor_.group_count(); ++group) {
+      CO_RETURN_IF_ERROR(co_await ListPackedBlocks(group, request, coverage, block_ids));
+    }
+    if (coverage.IsComplete()) listing = std::move(block_ids);
+    if (!coverage.IsComplete()) co_await Sleep(kListingRetryDelay);
+  }
+  for (const std::string& block_id : *listing) {
+    if (GetOwnerGroup(block_id) == group_) own_block_ids.insert(block_id);
+  }
+  co_return own_block_ids;
+}
+
+Task<absl::Status> GroupLoader::ListPackedBlocks(GroupId group,
+                                                 proto::ListPackedBlocksRequest request,
+                                                 SlotCoverage& coverage,
+                                                 absl::flat_hash_set<std::string>& block_ids) {
   do {
     CO_ASSIGN_OR_RETURN(const auto page, co_await Call(request, group));
     coverage.AddAnswer(group, page.owned_slots());
@@ -165,9 +197,11 @@ Task<absl::Status> GroupLoader::ListPackedBlocks(GroupId group, SlotCoverage& co
 }
 
 bool GroupLoader::IsSelected(const proto::BlockRecord& record) const {
+  if (record.block_id().empty() || !IsArchivable(record)) return false;
+  const auto decision = transition_decisions_.find(record.block_id());
+  if (decision != transition_decisions_.end()) return decision->second;
   const int64_t cutoff_ms = request_.written_before_unix_ms();
-  return !record.block_id().empty() && IsArchivable(record) &&
-         (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms) &&
+  return (cutoff_ms == 0 || record.written_at_unix_ms() <= cutoff_ms) &&
          (selection_.prefix().empty() || !record.is_packed() ||
           prefix_block_ids_.contains(record.block_id()));
 }
@@ -190,6 +224,17 @@ Task<absl::Status> GroupLoader::SealOpenBlocks(std::vector<proto::BlockRecord*> 
 }
 
 Task<absl::Status> GroupLoader::LoadPages(Segment& segment) {
+  const bool is_lifecycle_only =
+      selection_.lifecycle_use() == proto::ArchiveSelection::LIFECYCLE_ONLY;
+  // A rule exists only at a cluster version whose members know these fields.
+  if (const int64_t cutoff_ms = query_.transition_cutoff_ms.value_or(0); cutoff_ms > 0) {
+    request_.set_lifecycle_unix_ms(query_.started_ms);
+    request_.set_lifecycle_written_before_unix_ms(cutoff_ms);
+    request_.set_selects_only_by_lifecycle(is_lifecycle_only);
+  } else if (is_lifecycle_only) {
+    is_finished_ = true;
+    co_return absl::OkStatus();
+  }
   const std::vector<proto::SelectColdBlocksRequest> requests = pager_.BeginRound();
   std::vector<Task<absl::StatusOr<proto::SelectColdBlocksResponse>>> calls;
   calls.reserve(requests.size());
@@ -207,6 +252,7 @@ Task<absl::Status> GroupLoader::LoadPages(Segment& segment) {
 Task<absl::Status> GroupLoader::AddPage(const proto::SelectColdBlocksRequest& request,
                                         proto::SelectColdBlocksResponse& page, Segment& segment) {
   CO_RETURN_IF_ERROR(co_await MatchPrefix(page));
+  CO_RETURN_IF_ERROR(co_await MatchTransitions(page));
   const double weight = page.is_sample() ? 1 / request.sample_fraction() : 1;
   CO_ASSIGN_OR_RETURN(SkipSummary recently_read, co_await CountRecentlyRead(request, page));
   recently_read.block_count = ScaleCount(recently_read.block_count, weight);
@@ -247,6 +293,7 @@ Task<absl::StatusOr<SkipSummary>> GroupLoader::CountRecentlyRead(
   // The page's totals include the packed blocks of other prefixes, so its range is listed in full.
   if (!page.is_sample()) request.clear_sample_fraction();
   request.clear_last_read_before_unix_ms();
+  request.clear_lifecycle_unix_ms();
   request.set_through_write_sequence(page.next_after_write_sequence());
   CO_ASSIGN_OR_RETURN(const auto full_page, co_await Call(std::move(request)));
   CO_RETURN_IF_ERROR(co_await MatchPrefix(full_page));

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -23,13 +26,17 @@ struct SelectionQuery {
   proto::ArchiveSelection selection;
   int64_t started_ms = 0;  // Ages count back from this.
   Purpose purpose = Purpose::kJob;
+  // Set by SelectionLoader if lifecycle rules apply. See TransitionSummary.
+  std::optional<int64_t> transition_cutoff_ms;
   std::stop_token stop_token;
   bool is_backlog_only = false;  // See BacklogArchiver.
 
   // After slots have moved, the objects of a block may be in any group. One listing serves all.
   struct PrefixListing {
     Semaphore lock{1};
-    std::optional<absl::flat_hash_set<std::string>> block_ids;
+    // By bucket and prefix.
+    std::map<std::pair<std::string, std::string>, std::optional<absl::flat_hash_set<std::string>>>
+        block_ids;
   };
   std::shared_ptr<PrefixListing> prefix_listing = std::make_shared<PrefixListing>();
 };
@@ -63,8 +70,14 @@ class GroupLoader {
                                                      std::optional<GroupId> group = {});
   // Completes `prefix_block_ids_` for the blocks of `page`, if possible without listing objects.
   Task<absl::Status> MatchPrefix(const proto::SelectColdBlocksResponse& page);
+  // Sets `transition_decisions_` for `page`.
+  Task<absl::Status> MatchTransitions(const proto::SelectColdBlocksResponse& page);
   Task<absl::Status> ListPrefixObjects();
-  Task<absl::Status> ListPackedBlocks(GroupId group, SlotCoverage& coverage,
+  // Returns this group's packed blocks that hold an object with `prefix`.
+  Task<absl::StatusOr<absl::flat_hash_set<std::string>>> FindPackedBlocks(std::string bucket,
+                                                                          std::string prefix);
+  Task<absl::Status> ListPackedBlocks(GroupId group, proto::ListPackedBlocksRequest request,
+                                      SlotCoverage& coverage,
                                       absl::flat_hash_set<std::string>& block_ids);
   bool IsSelected(const proto::BlockRecord& record) const;
   // Replaces the open ones of `records` by their sealed form, or by an empty record if they are
@@ -88,6 +101,10 @@ class GroupLoader {
   // The packed blocks that are known to hold an object with the prefix.
   absl::flat_hash_set<std::string> prefix_block_ids_;
   bool has_listed_objects_ = false;
+  // The results of FindPackedBlocks, by entry of ColdBlock.due_prefixes.
+  std::map<std::string, absl::flat_hash_set<std::string>> due_prefix_block_ids_;
+  // Whether each block of the current page is selected, if the transition rules decide that.
+  absl::flat_hash_map<std::string, bool> transition_decisions_;
   absl::flat_hash_set<std::string> listed_block_ids_;
   int next_stripe_index_ = 0;
   bool is_sampling_ = false;

@@ -69,7 +69,7 @@ Task<void> RecordForecast(BlockingPool& pool, ForecastRequest request,
 
 Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& services,
                                                          proto::ArchiveSelection selection,
-                                                         std::optional<Duration> window,
+                                                         ForecastWindow window,
                                                          std::stop_token stop_token) {
   const TimePoint request_time = Clock::now();
   CO_ASSIGN_OR_RETURN(selection, NormalizeSelection(std::move(selection), services.config));
@@ -79,12 +79,14 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
                                                   .stop_token = stop_token});
   CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSample(
                                            GetSampleBlockCount(services.directory.topology())));
-  if (segment.blocks.empty()) co_return MakeResponse(segment, 0, {}, window);
+  if (segment.blocks.empty()) co_return MakeResponse(segment, 0, {}, window.duration);
 
   // The model applies the load to the whole job, so traffic that has already ended must not count.
   co_await SleepUntil(request_time + kMaxLoadSampleAge);
   while (!services.directory.is_settled()) co_await Sleep(kSettlePollInterval);
-  ForecastRequest request = MakeRequest(services, selection, segment, window, stop_token);
+  ForecastRequest request = MakeRequest(services, selection, segment, window.duration, stop_token);
+  if (window.shares != nullptr)
+    request.topology = services.directory.GetTopologyWith(*window.shares);
   size_t sampled_block_count = 0;
   CO_ASSIGN_OR_RETURN(Forecast forecast, co_await services.forecast_pool.Run([&] {
     segment.table.ExcludeUnusableHolders(request.topology, segment.blocks);
@@ -98,7 +100,7 @@ Task<absl::StatusOr<proto::PlanJobResponse>> ForecastJob(LeaderServices& service
     sampled_block_count = request.blocks.size();
     return ComputeForecast(std::move(request));
   }));
-  co_return MakeResponse(segment, sampled_block_count, std::move(forecast), window);
+  co_return MakeResponse(segment, sampled_block_count, std::move(forecast), window.duration);
 }
 
 Task<void> EstimateSegment(LeaderServices& services, const proto::ArchiveSelection& selection,

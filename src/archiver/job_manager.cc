@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "archiver/meta_retry.h"
+#include "archiver/transition_summary.h"
 #include "client/meta_listings.h"
 
 namespace stripeline {
@@ -15,6 +16,8 @@ namespace {
 constexpr int kRetainedJobCount = 100;
 constexpr Duration kMaxStatusWait = 2s;
 constexpr Duration kNightlyCheckInterval = 1s;
+// Makes the wait for a first transition rule cost the same with any number of buckets.
+constexpr Duration kPollDelayPerBucket = 10ms;
 
 // The part of a group that is down is limited by the job's start time instead.
 Task<absl::Status> SetLastWriteSequences(GroupMonitor& monitor, proto::JobRecord& record) {
@@ -30,6 +33,16 @@ Task<absl::Status> SetLastWriteSequences(GroupMonitor& monitor, proto::JobRecord
     record.add_other_groups()->set_last_write_sequence(sequence.value_or(0));
   }
   co_return absl::OkStatus();
+}
+
+// An empty job would only be in the operator's way.
+Task<bool> MayHaveOldBlocks(MetaGroups& groups, int64_t written_before_unix_ms) {
+  proto::SelectColdBlocksRequest request;
+  request.set_written_before_unix_ms(written_before_unix_ms);
+  request.set_limit(kStripeBlockCount);
+  co_return std::ranges::any_of(co_await groups.CallAll(request), [](const auto& page) {
+    return !page.ok() || !page->blocks().empty();
+  });
 }
 
 }  // namespace
@@ -58,7 +71,7 @@ Task<absl::Status> JobManager::Recover() {
     LaunchJob(latest_job_);
   }
   Spawn(services_.executor, backlog_.RunForever());
-  if (nightly_) Spawn(services_.executor, RunNightlyTimer(*nightly_));
+  Spawn(services_.executor, nightly_ ? RunNightlyTimer(*nightly_) : RunDailyTimer());
   co_return absl::OkStatus();
 }
 
@@ -164,23 +177,44 @@ Task<void> JobManager::DeleteOldJobs() {
   if (!status.ok()) spdlog::warn("Deleting old job records failed: {}", status.ToString());
 }
 
+Task<bool> JobManager::StartScheduledJob(absl::Time start, proto::ArchiveSelection selection,
+                                         int64_t deadline_ms) {
+  // An operator's job delays it.
+  if (latest_job_ && !latest_job_->has_ended()) co_return false;
+  const auto job = co_await CreateJob(GetNightlyJobId(start), std::move(selection), deadline_ms);
+  if (!job.ok()) spdlog::warn("Starting the nightly job failed: {}", job.status().ToString());
+  co_return job.ok();
+}
+
 Task<void> JobManager::RunNightlyTimer(NightlySchedule schedule) {
-  JobId handled_id;
-  while (true) {
-    const TimeInterval window = schedule.FindWindow(absl::FromUnixMillis(GetUnixMilliseconds()));
-    const JobId id = GetNightlyJobId(window);
-    // An operator's job delays the night's job.
-    const bool is_busy = latest_job_ && !latest_job_->has_ended();
-    if (absl::FromUnixMillis(GetUnixMilliseconds()) >= window.start && id != handled_id &&
-        !is_busy) {
-      const auto job = co_await CreateJob(id, schedule.selection, absl::ToUnixMillis(window.end));
-      if (job.ok()) {
-        handled_id = id;
-      } else {
-        spdlog::warn("Starting the nightly job failed: {}", job.status().ToString());
+  for (absl::Time handled_start;; co_await Sleep(kNightlyCheckInterval)) {
+    const absl::Time now = absl::FromUnixMillis(GetUnixMilliseconds());
+    const TimeInterval window = schedule.FindWindow(now);
+    if (now >= window.start && window.start != handled_start &&
+        co_await StartScheduledJob(window.start, schedule.selection,
+                                   absl::ToUnixMillis(window.end))) {
+      handled_start = window.start;
+    }
+  }
+}
+
+Task<void> JobManager::RunDailyTimer() {
+  proto::ArchiveSelection selection;
+  selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+  for (TimeInterval handled_day;; co_await Sleep(kNightlyCheckInterval)) {
+    const int64_t now_ms = GetUnixMilliseconds();
+    const absl::Time now = absl::FromUnixMillis(now_ms);
+    if (now >= handled_day.start && now < handled_day.end) continue;
+    const auto rules = co_await FetchTransitionSummary(services_.meta, now_ms);
+    if (!rules.ok()) continue;
+    if (rules->day_ms > 0) {
+      const absl::Time start = absl::FromUnixMillis(now_ms - (now_ms % rules->day_ms));
+      if (!co_await MayHaveOldBlocks(services_.groups, rules->written_before_unix_ms) ||
+          co_await StartScheduledJob(start, selection, /*deadline_ms=*/0)) {
+        handled_day = {.start = start, .end = start + absl::Milliseconds(rules->day_ms)};
       }
     }
-    co_await Sleep(kNightlyCheckInterval);
+    co_await Sleep(kPollDelayPerBucket * rules->bucket_count);
   }
 }
 

@@ -47,7 +47,12 @@ class JobManager {
   absl::StatusOr<std::shared_ptr<ArchiveJob>> RestoreJob(const proto::StoredJob& stored);
   void LaunchJob(std::shared_ptr<ArchiveJob> job);
   Task<void> DeleteOldJobs();
+  // Returns whether the job of the window or day that begins at `start` exists.
+  Task<bool> StartScheduledJob(absl::Time start, proto::ArchiveSelection selection,
+                               int64_t deadline_ms);
   Task<void> RunNightlyTimer(NightlySchedule schedule);
+  // Without a window, one job a day applies the buckets' transition rules, if there are any.
+  Task<void> RunDailyTimer();
 
   LeaderServices& services_;
   BacklogArchiver& backlog_;

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "archiver/configured_shares.h"
 #include "archiver/meta_retry.h"
 #include "base/natural_order.h"
 #include "maintenance/maintenance.h"
@@ -18,6 +17,8 @@ constexpr Duration kDirectoryRefreshInterval = 100ms;
 constexpr int kPlanningThreadCount = 1;
 // One for a job's own forecast and one for a client's.
 constexpr int kForecastThreadCount = 2;
+
+absl::Time GetClusterTime() { return absl::FromUnixMillis(GetUnixMilliseconds()); }
 
 // Nodes that share a host with each other are stand-ins, whose traffic crosses no link of theirs.
 ArchiverLocation LocateArchiver(const ClusterConfig& config, const ProcessConfig& archiver) {
@@ -55,10 +56,11 @@ Leader::Leader(RoleContext& context, MetaGroups& groups, ClusterViewWatcher& wat
     : context_(context),
       groups_(groups),
       watcher_(watcher),
-      shares_(LoadConfiguredShares(context.config)),
+      share_schedule_(LoadShareSchedule(context.config)),
       location_(LocateArchiver(context.config, context.process)),
       node_leases_(leadership.node_leases),
-      directory_(leadership.node_leases, shares_, leadership.links_idle_at),
+      directory_(leadership.node_leases, share_schedule_.GetSharesAt(GetClusterTime()),
+                 leadership.links_idle_at),
       archival_channel_(context.executor, context.tls, directory_, kArchivalPortOffset,
                         {.archiver = location_}),
       repair_channel_(context.executor, context.tls, directory_, kRepairPortOffset,
@@ -163,14 +165,28 @@ absl::Status Leader::BeginShareChange(ShareChange change) {
   const Topology before = directory_.topology();
   RETURN_IF_ERROR(directory_.AddPendingShare(change.request));
   spdlog::info("Share set: {}", change.request.ShortDebugString());
+  LimitLeasesIfLower(before, std::move(change.lease_limit));
+  return absl::OkStatus();
+}
+
+void Leader::ApplyScheduledShares() {
+  if (!share_schedule_.nightly) return;
+  ConfiguredShares shares = share_schedule_.GetSharesAt(GetClusterTime());
+  const ConfiguredShares& current = directory_.configured_shares();
+  if (shares.link_share == current.link_share && shares.rack_shares == current.rack_shares) return;
+  spdlog::info("The shares change with the nightly window: link_share={}", shares.link_share);
+  const Topology before = directory_.topology();
+  ShareChange change = node_leases_->CreateShareChange({}, Clock::now());
+  directory_.SetConfiguredShares(std::move(shares));
+  LimitLeasesIfLower(before, std::move(change.lease_limit));
+}
+
+void Leader::LimitLeasesIfLower(const Topology& before, LeaseLimitHandle lease_limit) {
   // Unless a cap falls, a node that is slow to confirm its rates keeps its session.
   const bool is_lower = std::ranges::any_of(before.links(), [&](LinkId link) {
     return directory_.topology().link_cap(link) < before.link_cap(link);
   });
-  if (is_lower && services_.on_share_change) {
-    services_.on_share_change(std::move(change.lease_limit));
-  }
-  return absl::OkStatus();
+  if (is_lower && services_.on_share_change) services_.on_share_change(std::move(lease_limit));
 }
 
 Task<absl::Status> Leader::StorePendingShare() {
@@ -199,13 +215,14 @@ void Leader::ApplyAnnouncedShares() {
 }
 
 Task<absl::StatusOr<proto::PlanJobResponse>> Leader::PlanJob(proto::PlanJobRequest request) {
-  std::optional<Duration> window;
+  ForecastWindow window;
   if (request.window_ms() > 0) {
-    window = std::chrono::milliseconds(request.window_ms());
+    window.duration = std::chrono::milliseconds(request.window_ms());
   } else if (jobs_.nightly()) {
-    const absl::Time now = absl::FromUnixMillis(GetUnixMilliseconds());
+    const absl::Time now = GetClusterTime();
+    window.shares = &share_schedule_.night;
     const TimeInterval night = jobs_.nightly()->FindWindow(now);
-    window = absl::ToChronoNanoseconds(night.end - std::max(night.start, now));
+    window.duration = absl::ToChronoNanoseconds(night.end - std::max(night.start, now));
   }
   co_return co_await forecasts_.PollForecast(std::move(request), window);
 }
@@ -259,6 +276,7 @@ Task<void> Leader::RunDirectoryRefresh() {
   while (true) {
     co_await Sleep(kDirectoryRefreshInterval);
     if (is_started_) ApplyAnnouncedShares();
+    ApplyScheduledShares();
     RefreshDirectory();
   }
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "archiver/attempt_store.h"
+#include "archiver/configured_shares.h"
 #include "archiver/forecast_service.h"
 #include "archiver/job_manager.h"
 #include "archiver/leader_services.h"
@@ -51,6 +52,10 @@ class Leader {
   Task<absl::Status> StorePendingShare();
   // Carries out the requests that have reached the lease port.
   void ApplyAnnouncedShares();
+  // Switches between the shares of the day and of the night.
+  void ApplyScheduledShares();
+  // `lease_limit` was created before the directory's shares changed from those of `before`.
+  void LimitLeasesIfLower(const Topology& before, LeaseLimitHandle lease_limit);
   // As granted.
   double GetArchivalRate(LinkId link) const;
   void RefreshDirectory();
@@ -65,7 +70,8 @@ class Leader {
   MetaGroups& groups_;
   MetaClient& meta_ = groups_.root();
   ClusterViewWatcher& watcher_;
-  ConfiguredShares shares_;
+  const ShareSchedule share_schedule_;
+  const ConfiguredShares& shares_ = share_schedule_.day;  // Only the link shares differ at night.
   ArchiverLocation location_;
   std::shared_ptr<NodeLeases> node_leases_;
   NodeDirectory directory_;

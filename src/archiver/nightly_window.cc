@@ -2,6 +2,8 @@
 
 #include <absl/time/civil_time.h>
 
+#include <algorithm>
+#include <array>
 #include <regex>
 #include <string>
 
@@ -31,6 +33,14 @@ int ReadTimeOfDay(const TomlValue& value) {
 
 proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
   proto::ArchiveSelection selection;
+  if (const auto value = table.Find("lifecycle_only"); value && value->AsBool()) {
+    for (const char* key : {"older_than", "unread_for", "bucket", "prefix"}) {
+      if (const auto other = table.Find(key)) other->Fail("has no effect with lifecycle_only");
+    }
+    selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+    return selection;
+  }
+  selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ADDED);
   selection.set_older_than_ms(ToMilliseconds(table.Get("older_than").AsDuration()));
   if (const auto value = table.Find("unread_for")) {
     selection.set_unread_for_ms(ToMilliseconds(value->AsDuration()));
@@ -56,7 +66,9 @@ TimeInterval NightlySchedule::FindWindow(absl::Time now) const {
 
 absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const ClusterConfig& config) {
   const TomlTable table = config.GetSection("nightly");
-  if (!table.Find("start") && !table.Find("end") && !table.Find("older_than")) {
+  const auto has_key = [&](const char* key) { return table.Find(key).has_value(); };
+  if (std::ranges::none_of(std::array{"start", "end", "older_than", "lifecycle_only", "link_share"},
+                           has_key)) {
     RETURN_IF_ERROR(table.Finish());
     return std::nullopt;
   }
@@ -69,12 +81,19 @@ absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const Cluste
       !absl::LoadTimeZone(name, &schedule.time_zone)) {
     time_zone.Fail("unknown time zone \"" + name + "\"; expected a name such as \"Europe/Oslo\"");
   }
+  if (const auto value = table.Find("link_share")) schedule.link_share = value->AsShare();
+  const TomlTable rack_shares = table.GetTable("rack_shares");
+  for (const RackConfig& rack : config.racks) {
+    if (const auto value = rack_shares.Find(rack.name)) {
+      schedule.rack_shares[rack.name] = value->AsShare();
+    }
+  }
   RETURN_IF_ERROR(table.Finish());
   return schedule;
 }
 
-JobId GetNightlyJobId(const TimeInterval& window) {
-  return {kNightlyJobIdPrefix, static_cast<uint64_t>(absl::ToUnixSeconds(window.start))};
+JobId GetNightlyJobId(absl::Time window_start) {
+  return {kNightlyJobIdPrefix, static_cast<uint64_t>(absl::ToUnixSeconds(window_start))};
 }
 
 }  // namespace stripeline

@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "archiver/meta_retry.h"
+#include "archiver/transition_summary.h"
 #include "client/read_report_timing.h"
 #include "planning/strategy.h"
 #include "striping/stripe_policy.h"
@@ -55,6 +57,10 @@ absl::StatusOr<proto::ArchiveSelection> NormalizeSelection(proto::ArchiveSelecti
   if (!selection.prefix().empty() && selection.bucket().empty()) {
     return absl::InvalidArgumentError("a prefix requires a bucket");
   }
+  if (selection.lifecycle_use() != proto::ArchiveSelection::LIFECYCLE_IGNORED &&
+      !selection.stripes().empty()) {
+    return absl::InvalidArgumentError("lifecycle rules and a stripe list exclude each other");
+  }
   if (selection.strategy().empty()) selection.set_strategy(GetStrategyName(Strategy::kAuto));
   RETURN_IF_ERROR(ParseStrategy(selection.strategy()).status());
 
@@ -86,7 +92,9 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
 
 SelectionLoader::SelectionLoader(GroupMonitor& monitor, SelectionQuery query,
                                  std::span<const uint64_t> last_write_sequences)
-    : query_(std::move(query)), reads_reported_at_(Clock::now() + kMaxReadReportDelay) {
+    : root_(monitor.groups().root()),
+      query_(std::move(query)),
+      reads_reported_at_(Clock::now() + kMaxReadReportDelay) {
   for (GroupId group = 0; group < monitor.group_count(); ++group) {
     loaders_.emplace_back(monitor, group, query_,
                           group < last_write_sequences.size() ? last_write_sequences[group] : 0);
@@ -131,6 +139,13 @@ bool SelectionLoader::is_finished() const {
 Task<absl::Status> SelectionLoader::RunLoaders(
     std::function<Task<absl::Status>(GroupLoader&)> load) {
   if (query_.selection.unread_for_ms() > 0) co_await SleepUntil(reads_reported_at_);
+  while (query_.selection.lifecycle_use() != proto::ArchiveSelection::LIFECYCLE_IGNORED &&
+         !query_.transition_cutoff_ms) {
+    const auto rules = co_await FetchTransitionSummary(root_, query_.started_ms);
+    if (IsRetryable(rules.status())) continue;
+    CO_RETURN_IF_ERROR(rules.status());
+    query_.transition_cutoff_ms = rules->written_before_unix_ms;
+  }
   std::vector<Task<absl::Status>> loads;
   loads.reserve(loaders_.size());
   for (GroupLoader& loader : loaders_) loads.push_back(load(loader));

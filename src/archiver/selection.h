@@ -51,6 +51,7 @@ class SelectionLoader {
   // Runs `load` for each group concurrently, and returns the first error.
   Task<absl::Status> RunLoaders(std::function<Task<absl::Status>(GroupLoader&)> load);
 
+  MetaClient& root_;
   SelectionQuery query_;
   std::deque<GroupLoader> loaders_;
   // When the reads before the loader's creation are in the metadata.

@@ -117,13 +117,19 @@ Task<absl::Status> CheckBucketExists(ClientContext& context, const std::string& 
 }  // namespace
 
 void AddSelectionFlags(CLI::App& command, SelectionFlags& flags) {
-  command
-      .add_option("--older-than", flags.older_than,
-                  "Minimum age of a block, such as 30d; 0s selects every block")
-      ->required();
-  CLI::Option* unread_for = command.add_option("--unread-for", flags.unread_for,
-                                               "Minimum time since a block was last read");
-  CLI::Option* bucket = command.add_option("--bucket", flags.bucket, "Only this bucket");
+  CLI::Option* older_than =
+      command.add_option("--older-than", flags.older_than,
+                         "Minimum age of a block, such as 30d; 0s selects every block");
+  CLI::Option* lifecycle = command.add_flag(
+      "--lifecycle", flags.applies_lifecycle,
+      "The blocks for which a bucket's transition rule is due, and any others that "
+      "--older-than selects");
+  CLI::Option* unread_for =
+      command
+          .add_option("--unread-for", flags.unread_for, "Minimum time since a block was last read")
+          ->needs(older_than);
+  CLI::Option* bucket =
+      command.add_option("--bucket", flags.bucket, "Only this bucket")->needs(older_than);
   CLI::Option* prefix = command.add_option("--prefix", flags.prefix, "Only keys with this prefix")
                             ->type_name(kTextTypeName)
                             ->needs(bucket);
@@ -133,15 +139,24 @@ void AddSelectionFlags(CLI::App& command, SelectionFlags& flags) {
   command.add_option("--strategy", flags.strategy,
                      "auto (default), central, chain-naive, archpipe, ear or central-priced");
   command.add_option("--stripes-from", flags.stripes_from, "A file with ten block names per line")
-      ->excludes(policy, prefix, unread_for);
+      ->excludes(policy, prefix, unread_for, lifecycle);
 }
 
 Task<absl::StatusOr<proto::ArchiveSelection>> ResolveSelection(ClientContext& context,
                                                                const SelectionFlags& flags) {
   proto::ArchiveSelection selection;
-  CO_ASSIGN_OR_RETURN(const int64_t older_than_ms, ParseAge("--older-than", flags.older_than));
+  if (flags.older_than.empty()) {
+    if (!flags.applies_lifecycle) {
+      co_return absl::InvalidArgumentError("--older-than is required, unless --lifecycle is given");
+    }
+    selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+  } else {
+    CO_ASSIGN_OR_RETURN(const int64_t older_than_ms, ParseAge("--older-than", flags.older_than));
+    selection.set_older_than_ms(older_than_ms);
+    if (flags.applies_lifecycle)
+      selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ADDED);
+  }
   CO_ASSIGN_OR_RETURN(const int64_t unread_for_ms, ParseAge("--unread-for", flags.unread_for));
-  selection.set_older_than_ms(older_than_ms);
   selection.set_unread_for_ms(unread_for_ms);
   selection.set_bucket(flags.bucket);
   selection.set_prefix(flags.prefix);

@@ -16,6 +16,7 @@ struct SelectionFlags {
   std::string stripe_policy;
   std::string strategy;
   std::string stripes_from;
+  bool applies_lifecycle = false;
 };
 
 // `flags` must live as long as `command`.

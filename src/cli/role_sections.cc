@@ -1,7 +1,6 @@
 #include "cli/role_sections.h"
 
 #include "archiver/configured_shares.h"
-#include "archiver/nightly_window.h"
 #include "gateway/options.h"
 #include "maintenance/options.h"
 #include "metalog/options.h"
@@ -13,7 +12,6 @@ absl::Status ValidateRoleSections(const ClusterConfig& config) {
   RETURN_IF_ERROR(ParseNodeOptions(config).status());
   RETURN_IF_ERROR(ParseMetalogOptions(config).status());
   RETURN_IF_ERROR(CheckConfiguredCaps(config));
-  RETURN_IF_ERROR(ParseNightlySchedule(config).status());
   RETURN_IF_ERROR(ParseMaintenanceOptions(config).status());
   return gateway::ParseGatewayOptions(config).status();
 }

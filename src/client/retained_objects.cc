@@ -23,11 +23,9 @@ using Slots = std::bitset<kSlotCount>;
 enum class Action : uint8_t { kUndelete, kReplace, kPurge };
 
 Slots DecodeSlots(const std::string& bytes) {
+  if (bytes.empty()) return ~Slots();
   Slots slots;
-  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
-    slots[slot] =
-        bytes.empty() || ((static_cast<uint8_t>(bytes[slot / 8]) >> (slot % 8)) & 1U) != 0;
-  }
+  SlotSet(bytes).ForEach([&](SlotIndex slot) { slots.set(slot); });
   return slots;
 }
 

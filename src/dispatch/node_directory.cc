@@ -102,6 +102,11 @@ bool NodeDirectory::RefreshDisks(const proto::ClusterView& view) {
   return has_changed;
 }
 
+void NodeDirectory::SetConfiguredShares(ConfiguredShares shares) {
+  configured_shares_ = std::move(shares);
+  RebuildTopology();
+}
+
 void NodeDirectory::SetShareOverrides(ShareOverrides overrides) {
   share_overrides_ = std::move(overrides);
   RebuildTopology();
@@ -137,26 +142,31 @@ void NodeDirectory::AdoptTopology(const proto::ClusterView& view, const Topology
   RebuildTopology();
 }
 
-Topology NodeDirectory::ApplyShares(const ShareOverrides& overrides) const {
+Topology NodeDirectory::ApplyShares(const ConfiguredShares& shares,
+                                    const ShareOverrides& overrides) const {
   Topology topology = declared_topology_;
-  ApplyConfiguredShares(configured_shares_, topology);
+  ApplyConfiguredShares(shares, topology);
   if (const absl::Status status = ApplyShareOverrides(overrides, topology); !status.ok()) {
     spdlog::error("ApplyShareOverrides failed: {}", status.ToString());
   }
   return topology;
 }
 
-void NodeDirectory::RebuildTopology() {
-  Topology topology = ApplyShares(share_overrides_);
+Topology NodeDirectory::GetTopologyWith(const ConfiguredShares& shares) const {
+  Topology topology = ApplyShares(shares, share_overrides_);
   for (const ShareOverrides& pending : pending_overrides_) {
-    LimitShares(ApplyShares(pending), topology);
+    LimitShares(ApplyShares(shares, pending), topology);
   }
   for (NodeId node = 0; node < topology.node_count(); ++node) {
     const bool is_known = node < topology_.node_count();
     topology.SetNodeState(node, is_known ? topology_.node_state(node) : NodeState{.alive = false});
     topology.SetNodeDisks(node, disks_[node]);
   }
-  topology_ = std::move(topology);
+  return topology;
+}
+
+void NodeDirectory::RebuildTopology() {
+  topology_ = GetTopologyWith(configured_shares_);
   leases_->SetReadNoticeRates(ComputeReadNoticeRates(topology_));
   ++topology_revision_;
   for (const Subscriber& subscriber : subscribers_) subscriber.on_topology_change();

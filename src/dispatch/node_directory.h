@@ -47,6 +47,11 @@ class NodeDirectory {
   // times a second.
   void Refresh(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);
 
+  const ConfiguredShares& configured_shares() const { return configured_shares_; }
+  void SetConfiguredShares(ConfiguredShares shares);
+  // Returns topology() as it would be with `shares` in place of the configured ones.
+  Topology GetTopologyWith(const ConfiguredShares& shares) const;
+
   void SetShareOverrides(ShareOverrides overrides);
   const ShareOverrides& share_overrides() const { return share_overrides_; }
   // Queues a change of the overrides that is not yet durable. Until it is removed, each link has
@@ -107,7 +112,7 @@ class NodeDirectory {
 
  private:
   void AdoptTopology(const proto::ClusterView& view, const Topology& view_topology);
-  Topology ApplyShares(const ShareOverrides& overrides) const;
+  Topology ApplyShares(const ConfiguredShares& shares, const ShareOverrides& overrides) const;
   void RebuildTopology();
   // Returns whether a node became alive or stopped being alive.
   bool RefreshNodes(const proto::ClusterView& view, const Topology& view_topology, TimePoint now);

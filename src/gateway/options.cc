@@ -50,6 +50,10 @@ absl::StatusOr<GatewayOptions> ParseGatewayOptions(const ClusterConfig& config) 
   if (auto value = table.Find("random_replica_choice")) {
     options.reads.random_replica_choice = value->AsBool();
   }
+  if (auto value = table.Find("lifecycle_day")) {
+    options.lifecycle_day = value->AsDuration();
+    if (options.lifecycle_day < 1s || options.lifecycle_day > 24h) value->Fail("expected 1s to 1d");
+  }
   if (auto value = table.Find("domains")) {
     options.domains.clear();
     for (const TomlValue& domain : value->AsArray()) {

@@ -40,6 +40,9 @@ struct GatewayOptions {
   uint64_t cache_memory_bytes = 256 * kMiB;
   ReadOptions reads;
   Duration upload_expiry = std::chrono::days(7);
+  // The length of a day in the lifecycle rules that are stored from now on. Shorten it only to try
+  // rules out. See journal/lifecycle-rules.md.
+  Duration lifecycle_day = std::chrono::days(1);
   // A request to BUCKET.DOMAIN names its bucket in the Host header. Lower-case.
   std::vector<std::string> domains = {"localhost"};
   // Off because it names every key that is read, and fills 2 GiB. Turn it on to bill or audit by

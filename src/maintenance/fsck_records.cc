@@ -139,8 +139,8 @@ Task<absl::StatusOr<bool>> IsBlockUnreadable(RecordCheck& check, const proto::Bl
   co_return margin < 0;
 }
 
-// Reports a problem of `extent` if the object still has it. No later version gets the same bytes of
-// a block, so the object then also had it when the block was read.
+// Reports a problem of `extent` if the object, current or retained, still has it. No later version
+// gets the same bytes of a block, so the object then also had it when the block was read.
 Task<absl::Status> ConfirmObjectProblem(RecordCheck& check, const char* kind,
                                         const std::string& bucket, const std::string& key,
                                         const proto::Extent& extent) {
@@ -151,9 +151,24 @@ Task<absl::Status> ConfirmObjectProblem(RecordCheck& check, const char* kind,
   const auto is_same_extent = [&](const proto::Extent& current) {
     return current.block_id() == extent.block_id() && current.offset() == extent.offset();
   };
-  if (std::ranges::any_of(found.object().extents(), is_same_extent)) {
+  const bool is_current = std::ranges::any_of(found.object().extents(), is_same_extent);
+  bool is_retained = false;
+  if (!is_current && SupportsParallelScans(check.context.cluster)) {
+    proto::DumpObjectsRequest retained;
+    retained.set_bucket(bucket);
+    retained.set_is_retained(true);
+    retained.set_page_token(key + '\0');
+    retained.set_end_token(key + '\1');
+    CO_RETURN_IF_ERROR(co_await check.context.meta.VisitPages(retained, [&](const auto& page) {
+      for (const proto::ObjectRecord& object : page.objects()) {
+        is_retained |= std::ranges::any_of(object.extents(), is_same_extent);
+      }
+    }));
+  }
+  if (is_current || is_retained) {
     check.report.AddProblem(kind, absl::StrCat("bucket=", bucket, " key=\"", absl::CHexEscape(key),
-                                               "\" block_id=", EncodeHex(extent.block_id())));
+                                               "\" block_id=", EncodeHex(extent.block_id()),
+                                               is_retained ? " (retained)" : ""));
   }
   co_return absl::OkStatus();
 }
@@ -259,6 +274,7 @@ Task<absl::Status> CheckRange(RecordCheck check, MetaClient& meta, const RecordR
   }
   auto objects = MakeListing<proto::DumpObjectsRequest>(range);
   objects.set_bucket(range.begin.bucket());
+  objects.set_is_retained(range.begin.listing() == proto::SkipPageRequest::RETAINED_OBJECTS);
   CO_RETURN_IF_ERROR(co_await check.context.cluster.Refresh());
   SetReadableNodes(check.context.cluster.topology(), objects);
   co_return co_await meta.VisitPages(

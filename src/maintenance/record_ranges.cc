@@ -50,6 +50,9 @@ class RangeRunner {
     const auto bucket = buckets_.upper_bound(position.bucket());
     if (position.listing() == Listing::BLOCKS) {
       next.set_listing(Listing::STRIPES);
+    } else if (position.listing() == Listing::OBJECTS && SupportsParallelScans(context_.cluster)) {
+      next.set_listing(Listing::RETAINED_OBJECTS);
+      next.set_bucket(position.bucket());
     } else if (bucket == buckets_.end()) {
       next.set_listing(kEndOfListings);
     } else {
@@ -62,7 +65,7 @@ class RangeRunner {
   // Returns null at the end.
   Task<absl::StatusOr<Part*>> StartPart() {
     const Semaphore::Permit turn = co_await split_lock_.Acquire();
-    if (!status_.ok() || next_.listing() >= kEndOfListings) co_return nullptr;
+    if (!status_.ok() || next_.listing() == kEndOfListings) co_return nullptr;
     RecordRange range{.begin = next_};
     if (SupportsParallelScans(context_.cluster)) {
       proto::SkipPageRequest request;

@@ -10,6 +10,7 @@
 #include "metadata/hot_replicas.h"
 #include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
+#include "metadata/transitions.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -24,8 +25,15 @@ constexpr Duration kMaxCoveredTime = 12h;
 constexpr int kMaxRecentRunLength = 1000;
 
 bool IsTooRecent(const proto::SelectColdBlocksRequest& request, int64_t written_at_unix_ms) {
-  return request.written_before_unix_ms() != 0 &&
-         written_at_unix_ms > request.written_before_unix_ms();
+  return request.selects_only_by_lifecycle() ||
+         (request.written_before_unix_ms() != 0 &&
+          written_at_unix_ms > request.written_before_unix_ms());
+}
+
+bool IsTooRecentForRules(const proto::SelectColdBlocksRequest& request,
+                         int64_t written_at_unix_ms) {
+  return request.lifecycle_unix_ms() == 0 ||
+         written_at_unix_ms > request.lifecycle_written_before_unix_ms();
 }
 
 int64_t GetLastReadUnixMs(const Reader& state, const proto::UnarchivedRecord& entry,
@@ -56,25 +64,40 @@ void StoreRead(Transaction& state, const std::string& block_id) {
   state.Put(MakeKey(Table::kBlockReads, block->block_id()), reads);
 }
 
+bool IsRecentlyRead(const Reader& state, const proto::SelectColdBlocksRequest& request,
+                    int64_t reads_lost_at_unix_ms, const proto::UnarchivedRecord& entry,
+                    const proto::BlockRecord& block) {
+  return request.last_read_before_unix_ms() != 0 &&
+         std::max(block.read_until_unix_ms(),
+                  GetLastReadUnixMs(state, entry, reads_lost_at_unix_ms)) >
+             request.last_read_before_unix_ms();
+}
+
 void AddIfCold(const Reader& state, const proto::SelectColdBlocksRequest& request,
                int64_t reads_lost_at_unix_ms, const proto::UnarchivedRecord& entry,
-               proto::SelectColdBlocksResponse& response) {
+               TransitionMatcher& transitions, proto::SelectColdBlocksResponse& response) {
   proto::BlockRecord block = state.GetBlock(entry.block_id());
+  proto::ColdBlock cold;
+  if (!IsTooRecentForRules(request, block.written_at_unix_ms()))
+    transitions.Match(block, entry, cold);
+  const bool may_be_due = cold.is_transition_due() || !cold.due_prefixes().empty();
   const PrefixMatch match = MatchBlock(block, entry, request.bucket(), request.prefix());
-  if (match == PrefixMatch::kNoKey) return;
   // The index has the time of a packed block's first append, and the block that of its last.
-  if (IsTooRecent(request, block.written_at_unix_ms())) return;
-  if (request.last_read_before_unix_ms() != 0 &&
-      std::max(block.read_until_unix_ms(), GetLastReadUnixMs(state, entry, reads_lost_at_unix_ms)) >
-          request.last_read_before_unix_ms()) {
-    response.set_recently_read_block_count(response.recently_read_block_count() + 1);
-    response.set_recently_read_bytes(response.recently_read_bytes() + block.length());
-    return;
+  if (match == PrefixMatch::kNoKey || IsTooRecent(request, block.written_at_unix_ms())) {
+    if (!may_be_due) return;
+    cold.set_is_only_for_lifecycle(true);
+  } else if (IsRecentlyRead(state, request, reads_lost_at_unix_ms, entry, block)) {
+    if (!may_be_due) {
+      response.set_recently_read_block_count(response.recently_read_block_count() + 1);
+      response.set_recently_read_bytes(response.recently_read_bytes() + block.length());
+      return;
+    }
+    cold.set_is_only_for_lifecycle(true);
   }
-  proto::ColdBlock& cold = *response.add_blocks();
-  *cold.mutable_block() = std::move(block);
-  cold.set_has_prefix(!request.prefix().empty() && cold.block().is_packed() &&
+  cold.set_has_prefix(!request.prefix().empty() && block.is_packed() &&
                       match == PrefixMatch::kSomeKey);
+  *cold.mutable_block() = std::move(block);
+  *response.add_blocks() = std::move(cold);
 }
 
 }  // namespace
@@ -124,6 +147,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
   uint32_t remaining_count = ClampPageLimit(request.limit());
   int recent_run_length = 0;
   const Table table = request.is_backlog_only() ? Table::kBacklog : Table::kUnarchived;
+  TransitionMatcher transitions(state, request.lifecycle_unix_ms());
   state.store().Scan(
       MakeKey(table, request.after_write_sequence() + 1), MakeKey(table, last_sequence) + '\0',
       [&](std::string_view key, std::string_view value) {
@@ -133,7 +157,8 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
         }
         response.set_next_after_write_sequence(DecodeKeyInteger<uint64_t>(key.substr(1)));
         const auto entry = ParseRecord<proto::UnarchivedRecord>(value);
-        if (IsTooRecent(request, entry.written_at_unix_ms())) {
+        if (IsTooRecent(request, entry.written_at_unix_ms()) &&
+            IsTooRecentForRules(request, entry.written_at_unix_ms())) {
           return ++recent_run_length < kMaxRecentRunLength;
         }
         recent_run_length = 0;
@@ -141,7 +166,7 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
             GetSampleKey(response.next_after_write_sequence()) >= request.sample_fraction()) {
           return true;
         }
-        AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, response);
+        AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, transitions, response);
         return true;
       });
   return response;

@@ -18,7 +18,7 @@ namespace stripeline::metadata {
 namespace {
 
 // These bound the time for which a step holds up the writer.
-constexpr size_t kMaxEntriesPerStep = 128;
+constexpr size_t kMaxEntriesPerStep = 256;
 constexpr size_t kMaxWrittenBytes = 512 * kKiB;
 
 constexpr Duration kBusyKeyDelay = 10s;

@@ -177,6 +177,10 @@ void NoteBucketChange(Transaction& state, std::string_view bucket) {
   state.PutBytes(key, std::move(value));
 }
 
+bool MayExpireObjects(const Reader& state, std::string_view bucket) {
+  return state.Contains(MakeAppliedRulesKey(bucket));
+}
+
 std::optional<uint32_t> ContinueBackfill(Transaction& state) {
   const std::string backfills = MakeBackfillKey("");
   const std::vector<std::string> keys = state.ListKeys(backfills, GetPrefixEnd(backfills), 1);

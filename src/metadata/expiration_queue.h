@@ -58,6 +58,9 @@ void SetQueueStart(Transaction& state, int64_t unix_ms);
 // Starts the clock and the backfills that a change of the record of `bucket` requires.
 void NoteBucketChange(Transaction& state, std::string_view bucket);
 
+// As HasRemovalRules of metadata/lifecycle_rules.h, without reading the bucket's record.
+bool MayExpireObjects(const Reader& state, std::string_view bucket);
+
 // Continues a backfill. Returns the number of records that it has read, or nullopt if there is
 // none.
 std::optional<uint32_t> ContinueBackfill(Transaction& state);

@@ -6,6 +6,7 @@
 
 #include "metadata/block_copies.h"
 #include "metadata/completed_uploads.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/handlers.h"
 #include "metadata/hot_replicas.h"
 #include "metadata/limits.h"
@@ -233,6 +234,7 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   response.set_archived(has_first_block ? IsArchivedAndCold(response.blocks(0))
                                         : IsArchived(state, first_extent));
   response.set_is_first_block_foreign(!has_first_block && IsForeign(state, first_extent));
+  response.set_may_expire(MayExpireObjects(state, request.bucket()));
   if (request.with_stripes()) AddStripes(state, response);
   if (request.with_version()) {
     response.set_version(ComputeObjectVersion(state, request.bucket(), request.key()));

@@ -48,6 +48,13 @@ proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
   return response;
 }
 
+proto::ObjectChangeResponse MakePublishResponse(Transaction& state, std::string_view bucket,
+                                                proto::ObjectOutcome outcome) {
+  proto::ObjectChangeResponse response = MakeChangeResponse(state, outcome);
+  response.set_may_expire(!state.GetBucketRules(bucket).lifecycle.rules().empty());
+  return response;
+}
+
 absl::Status CheckObjectKey(std::string_view key) {
   if (key.empty()) return absl::InvalidArgumentError("key is empty");
   return CheckCount("key", key.size(), kMaxKeyBytes);

@@ -14,6 +14,10 @@ namespace stripeline::metadata {
 proto::ObjectChangeResponse MakeChangeResponse(const Transaction& state,
                                                proto::ObjectOutcome outcome);
 
+// As MakeChangeResponse, for a request that stores an object in `bucket`.
+proto::ObjectChangeResponse MakePublishResponse(Transaction& state, std::string_view bucket,
+                                                proto::ObjectOutcome outcome);
+
 // Returns InvalidArgument unless `key` has 1 to 1,024 bytes.
 absl::Status CheckObjectKey(std::string_view key);
 

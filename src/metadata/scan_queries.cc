@@ -69,7 +69,9 @@ absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
   ObjectFilter filter(state, request);
   proto::DumpObjectsResponse response;
   response.set_owned_slots(state.EncodeOwnedSlots());
-  const std::string prefix = MakeObjectKey(request.bucket(), "");
+  const std::string prefix =
+      MakeKey(request.is_retained() ? Table::kRetainedObject : Table::kObject, request.bucket(),
+              kSeparator);
   const auto add_object = [&](std::string_view key, std::string_view value) {
     if (!OwnsName(state, key)) return;
     if (filter.IsOverBudget()) {
@@ -77,7 +79,9 @@ absl::StatusOr<proto::DumpObjectsResponse> DumpObjects(const Reader& state,
         *response.mutable_next_page_token() = key.substr(prefix.size());
       return;
     }
-    proto::ObjectRecord object = DecodeObject(key, value);
+    proto::ObjectRecord object = request.is_retained()
+                                     ? ParseRecord<proto::RetainedObjectRecord>(value).object()
+                                     : DecodeObject(key, value);
     if (filter.IsReadable(object)) {
       response.set_omitted_count(response.omitted_count() + 1);
     } else {
@@ -102,6 +106,9 @@ absl::StatusOr<proto::SkipPageResponse> SkipPage(const Reader& state,
       break;
     case proto::SkipPageRequest::OBJECTS:
       prefix = MakeObjectKey(request.bucket(), "");
+      break;
+    case proto::SkipPageRequest::RETAINED_OBJECTS:
+      prefix = MakeKey(Table::kRetainedObject, request.bucket(), kSeparator);
       break;
     default:
       return absl::InvalidArgumentError(absl::StrCat("unknown listing=", request.listing()));

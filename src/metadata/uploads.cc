@@ -115,7 +115,7 @@ absl::StatusOr<proto::ObjectChangeResponse> CompleteUpload(
   if (auto conflict = FindBucketConflict(state, request.bucket())) return *conflict;
   if (auto conflict = FindObjectConflict(state, request.bucket(), request.key())) return *conflict;
   ASSIGN_OR_RETURN(const proto::ObjectOutcome outcome, PublishUpload(state, request));
-  return MakeChangeResponse(state, outcome);
+  return MakePublishResponse(state, request.bucket(), outcome);
 }
 
 absl::StatusOr<proto::ObjectChangeResponse> AbortUpload(Transaction& state,

@@ -243,7 +243,7 @@ absl::StatusOr<proto::ObjectChangeResponse> PublishWrite(Transaction& state,
         state, *write,
         outcome == proto::OBJECT_OK ? proto::OPERATION_COMMITTED : proto::OPERATION_ABORTED);
   }
-  return MakeChangeResponse(state, outcome);
+  return MakePublishResponse(state, request.bucket(), outcome);
 }
 
 absl::StatusOr<proto::MetaAck> OpenWrite(Transaction& state,

@@ -55,6 +55,11 @@ std::string DescribeSelection(const proto::ArchiveSelection& selection) {
       "older than " + FormatDuration(std::chrono::milliseconds(selection.older_than_ms()));
   if (!selection.bucket().empty()) text += ", bucket " + selection.bucket();
   if (!selection.prefix().empty()) text += ", prefix " + selection.prefix();
+  if (selection.lifecycle_use() == proto::ArchiveSelection::LIFECYCLE_ONLY)
+    text = "lifecycle rules";
+  if (selection.lifecycle_use() == proto::ArchiveSelection::LIFECYCLE_ADDED) {
+    text += ", or due by a lifecycle rule";
+  }
   return text + ", " + selection.stripe_policy() + " stripes";
 }
 

@@ -43,6 +43,7 @@ RUNS = {
     "group_listings.py --groups 2 --objects 1100 --rounds 1": '"groups": 2, "page_ms"',
     "group_outage.py --seconds 1": r'"group": 2, "method": "PUT", "count": [1-9]',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
+    "lifecycle.py --objects 300 --idle-s 0.1": "backfill, expire and release",
     "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',
     "metadata_rejoin.py --trials 1 --directory c": "read_gap_s",
     "metadata_scale.py --records 1000 --objects 5000 --seconds 0.1 --directory c": (

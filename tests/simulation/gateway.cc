@@ -5,14 +5,23 @@
 #include "gateway/storage/object_writer.h"
 #include "gateway/storage/packer.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lifecycle_client.h"
+#include "tests/simulation/lifecycle_invariants.h"
 #include "tests/simulation/namespace_client.h"
 
 namespace stripeline::simulation {
 namespace {
 
+// With lifecycle rules there are two more, in kLifecycleBucket. The first one's objects expire.
 constexpr int kCustomerCount = 3;
 constexpr size_t kKeysPerGroup = 12;  // Of each customer.
 constexpr int kNamespaceClientCount = 2;
+constexpr const char* kLastingPrefix = "lasting/";
+
+const char* GetBucket(const std::string& key) {
+  return key.starts_with(kExpiringPrefix) || key.starts_with(kLastingPrefix) ? kLifecycleBucket
+                                                                             : kBucket;
+}
 
 }  // namespace
 
@@ -30,17 +39,23 @@ Task<void> Gateway::Run() {
   gateway::Packer packer(shared);
   gateway::Backend backend(shared, /*worker_index=*/0);
   backend_ = &backend;
-  for (int customer = 0; customer < kCustomerCount; ++customer) Spawn(RunCustomer(customer));
+  for (int customer = 0; customer < GetCustomerCount(); ++customer) Spawn(RunCustomer(customer));
   for (int index = 0; index < kNamespaceClientCount && world_.group_count > 1; ++index) {
     Spawn(RunNamespaceClient(world_, backend.meta()));
   }
+  if (world_.lifecycle_invariants && index_ == 0) Spawn(RunLifecycleClient(world_, backend.meta()));
   co_await Event().Wait();
+}
+
+int Gateway::GetCustomerCount() const {
+  return kCustomerCount + (world_.lifecycle_invariants ? 2 : 0);
 }
 
 size_t Gateway::GetKeyCount() const { return kKeysPerGroup * world_.group_count; }
 
 std::string Gateway::MakeKey(int customer, size_t number) const {
-  return absl::StrCat(index_, "/", customer, "/", number);
+  const char* prefix = customer == kCustomerCount ? kExpiringPrefix : kLastingPrefix;
+  return absl::StrCat(customer < kCustomerCount ? "" : prefix, index_, "/", customer, "/", number);
 }
 
 Task<void> Gateway::RunCustomer(int customer) {
@@ -72,7 +87,7 @@ Task<void> Gateway::PutObject(std::string key) {
   std::string bytes(1 + random.DrawIndex(max_size), 0);
   for (char& byte : bytes) byte = static_cast<char>(random.DrawBits());
   proto::CommitWriteRequest destination;
-  destination.set_bucket(kBucket);
+  destination.set_bucket(GetBucket(key));
   destination.set_key(key);
   const std::string md5 = RawId::Generate().ToBytes();
   const bool is_multipart =
@@ -97,7 +112,7 @@ Task<void> Gateway::PutObject(std::string key) {
   world_.invariants->BeginChange(key, etag);
   if ((co_await writer.Commit(md5, {})).ok() &&
       (!is_multipart || (co_await CompleteUpload(destination, etag)).ok())) {
-    world_.invariants->AcknowledgeChange(key, etag);
+    if (destination.bucket() == kBucket) world_.invariants->AcknowledgeChange(key, etag);
     world_.Count("put");
   }
 }
@@ -118,18 +133,18 @@ Task<absl::Status> Gateway::CompleteUpload(proto::CommitWriteRequest part, std::
 
 Task<void> Gateway::DeleteObject(std::string key) {
   proto::DeleteObjectsRequest request;
-  request.set_bucket(kBucket);
+  request.set_bucket(GetBucket(key));
   request.add_keys(key);
   world_.invariants->BeginChange(key, "");
   if ((co_await backend_->meta().Call(request)).ok()) {
-    world_.invariants->AcknowledgeChange(key, "");
+    if (request.bucket() == kBucket) world_.invariants->AcknowledgeChange(key, "");
     world_.Count("delete");
   }
 }
 
 Task<absl::Status> Gateway::ReadObject(std::string key) {
   proto::LookupObjectRequest request;
-  request.set_bucket(kBucket);
+  request.set_bucket(GetBucket(key));
   request.set_key(key);
   request.set_max_block_count(gateway::kBlockLookupCount);
   const size_t change_count = world_.invariants->GetChangeCount(key);
@@ -152,7 +167,7 @@ void Gateway::StartFinalReads() {
 }
 
 Task<void> Gateway::ReadAllObjects() {
-  for (int customer = 0; customer < kCustomerCount; ++customer) {
+  for (int customer = 0; customer < GetCustomerCount(); ++customer) {
     for (size_t number = 0; number < GetKeyCount(); ++number) {
       const absl::Status status = co_await ReadObject(MakeKey(customer, number));
       if (!status.ok()) world_.Fail("object is unreadable: " + status.ToString());

@@ -24,6 +24,7 @@ class Gateway final : public Process {
   void OnStart() override { Spawn(Run()); }
   Task<void> Run();
   Task<void> RunCustomer(int customer);
+  int GetCustomerCount() const;
   size_t GetKeyCount() const;
   std::string MakeKey(int customer, size_t number) const;
   Task<void> PutObject(std::string key);

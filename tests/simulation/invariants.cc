@@ -9,6 +9,7 @@
 #include "proto/archiver.pb.h"
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/lease_invariants.h"
+#include "tests/simulation/lifecycle_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/move_invariants.h"
@@ -308,6 +309,10 @@ void Invariants::CheckDeletion(NodeId node, const std::string& copy_id) {
 }
 
 std::string Invariants::FindUnfinishedWork(bool is_last_check) const {
+  if (world_.lifecycle_invariants) {
+    if (std::string work = world_.lifecycle_invariants->FindUnfinishedWork(); !work.empty())
+      return work;
+  }
   const bool is_remainder_excused = is_last_check && AreReplicatedBlocksSkipped(world_);
   size_t copy_count = 0;
   for (const auto& meta : world_.metas) {

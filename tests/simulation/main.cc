@@ -49,6 +49,8 @@ int main(int argc, char** argv) {
   auto* groups =
       app.add_option("--groups", options.group_count, "Metadata groups")->check(CLI::Range(1, 8));
   app.add_flag("--moves", options.has_moves, "Also move slots between the groups")->needs(groups);
+  app.add_flag("--lifecycle", options.has_lifecycle, "Also expire and undelete objects")
+      ->excludes("--rollbacks");
   app.add_flag("--verbose", is_verbose, "Print the logs of the roles");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_st("simulation"));

@@ -6,6 +6,7 @@
 #include "metadata/history.h"
 #include "metalog/identity.h"
 #include "tests/simulation/invariants.h"
+#include "tests/simulation/lifecycle_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/move_invariants.h"
 #include "tests/simulation/moves.h"
@@ -160,6 +161,8 @@ absl::Status MetaServer::ApplyTransaction(const TransactionFunction& function) {
   if (spdlog::should_log(spdlog::level::debug)) LogChanges(index_ + 1, transaction);
   world_.invariants->CheckTransaction(group_, state(), transaction);
   world_.namespace_invariants->CheckTransaction(state(), transaction);
+  if (world_.lifecycle_invariants)
+    world_.lifecycle_invariants->CheckTransaction(state(), transaction);
   world_.loss_invariant->RecordTransaction(group_, state(), transaction);
   const WriteSet writes = world_.has_moves ? transaction.writes() : WriteSet();
   if (world_.has_moves) {

@@ -14,6 +14,8 @@
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/lease_invariants.h"
+#include "tests/simulation/lifecycle_client.h"
+#include "tests/simulation/lifecycle_invariants.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/move_invariants.h"
@@ -130,6 +132,7 @@ void StartCluster(World& world) {
   proto::CreateBucketRequest bucket;
   bucket.set_bucket(kBucket);
   STRIPELINE_CHECK(world.root().RunRequest(bucket).ok());
+  if (world.lifecycle_invariants) CreateLifecycleBucket(world);
   GetNetwork().on_call_end = std::bind_front(RecordCall, std::ref(world));
   for (Process* process : ListProcesses(world)) process->Restart();
 }
@@ -185,6 +188,7 @@ World::World(uint64_t seed, const ScheduleOptions& options)
       namespace_invariants(std::make_unique<NamespaceInvariants>(*this)),
       cluster_operator(std::make_unique<Operator>(*this)) {
   instance = this;
+  if (options.has_lifecycle) lifecycle_invariants = std::make_unique<LifecycleInvariants>(*this);
   // As if the operator had set repair_share, which then caps every flow of maintenance.
   if (seed % 2 == 1) config.urgent_repair_share = config.repair_share;
   for (GroupId group = 0; group < group_count; ++group) {

@@ -50,6 +50,7 @@ struct ScheduleOptions {
   bool has_rollbacks = false;  // The metadata is restored from a backup, or rolled back.
   bool has_moves = false;      // Slots move between the groups.
   uint32_t group_count = 1;    // Of the metadata.
+  bool has_lifecycle = false;  // Objects of another bucket expire and are undeleted.
   PlantedBug bug = PlantedBug::kNone;
 };
 

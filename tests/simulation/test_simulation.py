@@ -18,6 +18,7 @@ from support.cluster import BINARY_DIRECTORY
 DEFAULT_SEED_COUNT = 200
 ROLLBACK_SEED_DIVISOR = 2  # These schedules are longer.
 GROUP_SEED_DIVISOR = 10
+LIFECYCLE_SEED_DIVISOR = 25
 MAX_BUG_SEED = 3000
 THREAD_COUNT = min(os.cpu_count() or 1, 16)
 EXPECTED_EVENTS = [
@@ -127,6 +128,18 @@ def test_fault_schedules_with_several_metadata_groups(has_rollbacks: bool) -> No
     if seed_count >= DEFAULT_SEED_COUNT:
         expected_events = EXPECTED_GROUP_ROLLBACK_EVENTS if has_rollbacks else EXPECTED_GROUP_EVENTS
         assert [event for event in expected_events if event_counts[event] == 0] == []
+
+
+@pytest.mark.parametrize("options", ["--groups 1", "--groups 2 --moves"])
+def test_fault_schedules_with_expiration_and_undelete(options: str) -> None:
+    first_seed = int(os.environ.get("STRIPELINE_SIMULATION_FIRST_SEED", 1))
+    seed_count = int(os.environ.get("STRIPELINE_SIMULATION_SEED_COUNT", DEFAULT_SEED_COUNT))
+    seeds = range(first_seed, first_seed + seed_count // LIFECYCLE_SEED_DIVISOR)
+    outcomes = run_schedules(seeds, "--lifecycle", *options.split())
+    assert {seed: item["violation"] for seed, item in outcomes.items() if item["violation"]} == {}
+    if seed_count >= DEFAULT_SEED_COUNT:
+        events = {event for outcome in outcomes.values() for event in outcome["event_counts"]}
+        assert {"object_expired", "object_undeleted", "retained_object_purged"} <= events
 
 
 def test_a_seed_reproduces_its_schedule() -> None:

@@ -19,6 +19,7 @@ class Archiver;
 class Gateway;
 class Invariants;
 class LeaseInvariants;
+class LifecycleInvariants;
 class LossInvariant;
 class MetaServer;
 class MoveInvariants;
@@ -66,6 +67,7 @@ struct World {
 
   std::unique_ptr<Invariants> invariants;
   std::unique_ptr<LeaseInvariants> lease_invariants;
+  std::unique_ptr<LifecycleInvariants> lifecycle_invariants;  // Null without lifecycle rules.
   std::unique_ptr<LossInvariant> loss_invariant;
   std::unique_ptr<MoveInvariants> move_invariants;
   std::unique_ptr<NamespaceInvariants> namespace_invariants;

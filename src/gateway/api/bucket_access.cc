@@ -1,4 +1,4 @@
-// A bucket's policy, its public access block and its CORS rules.
+// A bucket's policy, its public access block, and its CORS and lifecycle rules.
 
 #include <utility>
 
@@ -7,6 +7,7 @@
 #include "gateway/s3/acl.h"
 #include "gateway/s3/bucket_policy.h"
 #include "gateway/s3/cors.h"
+#include "gateway/s3/lifecycle_document.h"
 #include "gateway/s3/xml_writer.h"
 
 namespace stripeline::gateway {
@@ -90,6 +91,22 @@ Task<absl::Status> PutBucketCors(Call& call) { return PutSetting(call, ParseCors
 
 Task<absl::Status> DeleteBucketCors(Call& call) {
   return DeleteSetting<proto::CorsConfiguration>(call);
+}
+
+Task<absl::Status> GetBucketLifecycle(Call& call) {
+  return SendSetting(call, FormatLifecycleDocument, kNoSuchLifecycleConfiguration);
+}
+
+Task<absl::Status> PutBucketLifecycle(Call& call) {
+  CO_ASSIGN_OR_RETURN(const std::string body, co_await ReadXmlBody(call));
+  CO_ASSIGN_OR_RETURN(proto::LifecycleConfiguration lifecycle, ParseLifecycleDocument(body));
+  lifecycle.set_day_ms(ToMilliseconds(call.backend.lifecycle_day()));
+  CO_RETURN_IF_ERROR(co_await call.StoreSetting(lifecycle));
+  co_return co_await call.Send({});
+}
+
+Task<absl::Status> DeleteBucketLifecycle(Call& call) {
+  return DeleteSetting<proto::LifecycleConfiguration>(call);
 }
 
 Task<absl::Status> AnswerPreflight(Call& call) {

@@ -55,7 +55,8 @@ Task<absl::StatusOr<BucketCache::Values>> QueryBuckets(MetaClient& meta,
 CachedBucket::CachedBucket(proto::BucketRecord bucket)
     : record(std::move(bucket)),
       public_access(metadata::GetPublicAccess(record)),
-      cors(metadata::GetBucketSetting<proto::CorsConfiguration>(record)) {}
+      cors(metadata::GetBucketSetting<proto::CorsConfiguration>(record)),
+      lifecycle(metadata::GetBucketSetting<proto::LifecycleConfiguration>(record)) {}
 
 BucketCache::BucketCache(SharedResources& shared)
     : PollingCache(shared, QueryBuckets, kBucketsPerQuery) {}

@@ -12,6 +12,7 @@ struct CachedBucket {
   proto::BucketRecord record;
   metadata::PublicAccess public_access;
   proto::CorsConfiguration cors;
+  proto::LifecycleConfiguration lifecycle;
 };
 
 // A poll transfers and parses only the settings that have changed.

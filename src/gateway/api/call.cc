@@ -17,6 +17,9 @@ namespace stripeline::gateway {
 Task<absl::Status> Call::Send(HttpResponse response) {
   status_code = response.status_code;
   response.headers.Set("x-amz-request-id", request_id);
+  if (!expiration.empty() && status_code < kInvalidRequest.status_code) {
+    response.headers.Set("x-amz-expiration", expiration);
+  }
   if (bucket != nullptr) {
     for (const auto& [name, value] : MakeCorsHeaders(bucket->cors, exchange.request())) {
       response.headers.Set(name, value);
@@ -49,7 +52,9 @@ absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {
     case proto::OBJECT_NO_SUCH_UPLOAD:
       return MakeS3Error(kNoSuchUpload, "the upload does not exist, or is completed or aborted");
     case proto::OBJECT_BUCKET_NOT_EMPTY:
-      return MakeS3Error(kBucketNotEmpty, absl::StrCat("the bucket has objects: ", target.bucket));
+      return MakeS3Error(
+          kBucketNotEmpty,
+          absl::StrCat("the bucket has objects, or retains deleted ones: ", target.bucket));
     case proto::OBJECT_PRECONDITION_FAILED:
       return MakeS3Error(kPreconditionFailed, "a precondition does not hold");
     case proto::OBJECT_INVALID_PART:

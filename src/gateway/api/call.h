@@ -31,6 +31,7 @@ struct Call {
   std::optional<SignatureChain> signatures;
   BucketCache::Pointer bucket;     // The target's, after LoadBucket. It gives the CORS headers.
   std::shared_ptr<FormBody> form;  // Only of a PostObject.
+  std::string expiration;          // The x-amz-expiration of a successful response.
   bool is_anonymous = false;       // See gateway/api/public_access.h.
   bool is_metered = false;         // It counts in the usage of the target's bucket.
   int status_code = 0;             // Of the response, once it is sent.

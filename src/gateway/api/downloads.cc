@@ -6,10 +6,12 @@
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/lifecycle.h"
 #include "gateway/api/public_access.h"
 #include "gateway/http/date.h"
 #include "gateway/s3/error.h"
 #include "gateway/storage/object_reader.h"
+#include "metadata/lifecycle_rules.h"
 #include "packing/object_page.h"
 
 namespace stripeline::gateway {
@@ -155,6 +157,8 @@ Task<absl::Status> LookUpAndSend(Call& call) {
       break;
   }
   CO_ASSIGN_OR_RETURN(const Selection selection, SelectBytes(call, lookup, range_spec));
+  call.expiration.clear();
+  if (lookup.may_expire()) co_await DescribeExpiration(call, object.size(), GetAgeOrigin(object));
   HttpResponse response = MakeResponse(call, lookup, selection);
   const ByteRange range = selection.range;
   if (!needs_body || range.length == 0) co_return co_await call.Send(std::move(response));

@@ -34,6 +34,9 @@ Task<absl::Status> DeletePublicAccessBlock(Call& call);
 Task<absl::Status> GetBucketCors(Call& call);
 Task<absl::Status> PutBucketCors(Call& call);
 Task<absl::Status> DeleteBucketCors(Call& call);
+Task<absl::Status> GetBucketLifecycle(Call& call);
+Task<absl::Status> PutBucketLifecycle(Call& call);
+Task<absl::Status> DeleteBucketLifecycle(Call& call);
 Task<absl::Status> AnswerPreflight(Call& call);
 
 // form_uploads.cc

@@ -7,6 +7,7 @@
 
 #include "gateway/api/attributes.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/lifecycle.h"
 #include "gateway/api/request_body.h"
 #include "gateway/api/restored_parts.h"
 #include "gateway/s3/error.h"
@@ -255,6 +256,11 @@ Task<absl::Status> CompleteMultipartUpload(Call& call) {
     co_return co_await RepeatCompleteResult(call, list.upload_id(), listed_parts);
   }
   CO_RETURN_IF_ERROR(call.CheckOutcome(completed.outcome()));
+  if (completed.may_expire()) {
+    uint64_t size = 0;
+    for (const proto::PartRecord* part : parts) size += part->size();
+    co_await DescribeExpiration(call, size, completed.modified_at_unix_ms());
+  }
   co_return co_await SendCompleteResult(call, request.etag(), request.checksums());
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "metadata/bucket_settings.h"
 #include "proto/lifecycle.pb.h"
 
 namespace stripeline::gateway {
@@ -29,14 +28,16 @@ Task<PackingClass> ChoosePackingClass(Call& call, const proto::ObjectAttributes&
   Backend& backend = call.backend;
   if (!backend.cluster().IsUpgraded() ||
       !co_await backend.bucket_counter().HasManyBuckets(backend.meta().root())) {
+    // An upload to a bucket with rules leaves it in the cache; see DescribeExpiration.
+    const BucketCache::Pointer bucket = call.buckets.Find(call.target.bucket);
+    const int64_t id = bucket ? GetTransitionId(bucket->lifecycle, call.target.key) : kNoTransition;
+    if (id != kNoTransition) packing_class.unshared_transition_id = id;
     co_return packing_class;
   }
   if (packing_class.is_infrequent_access) {
     packing_class.transition_id = 0;
   } else if ((co_await call.LoadBucket()).ok() && call.bucket != nullptr) {
-    packing_class.transition_id = GetTransitionId(
-        metadata::GetBucketSetting<proto::LifecycleConfiguration>(call.bucket->record),
-        call.target.key);
+    packing_class.transition_id = GetTransitionId(call.bucket->lifecycle, call.target.key);
   }
   co_return packing_class;
 }

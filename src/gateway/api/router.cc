@@ -35,8 +35,8 @@ constexpr auto kAclWrites =
 
 constexpr auto kWritesWithBody = std::to_array<absl::string_view>(
     {"CompleteMultipartUpload", "CreateBucket", "DeleteObjects", "PostObject", "PutBucketAcl",
-     "PutBucketCors", "PutBucketPolicy", "PutObject", "PutObjectAcl", "PutPublicAccessBlock",
-     "UploadPart"});
+     "PutBucketCors", "PutBucketLifecycle", "PutBucketPolicy", "PutObject", "PutObjectAcl",
+     "PutPublicAccessBlock", "UploadPart"});
 
 // After "x-amz-": the headers of any write, of a write with a body, and of a copy.
 constexpr auto kSupportedHeaders = std::to_array<absl::string_view>(
@@ -90,6 +90,9 @@ const std::vector<Route>& GetRoutes() {
       {"GetBucketCors", "GET", kBucket, GetBucketCors, kList, "cors"},
       {"PutBucketCors", "PUT", kBucket, PutBucketCors, kAll, "cors"},
       {"DeleteBucketCors", "DELETE", kBucket, DeleteBucketCors, kAll, "cors"},
+      {"GetBucketLifecycle", "GET", kBucket, GetBucketLifecycle, kList, "lifecycle"},
+      {"PutBucketLifecycle", "PUT", kBucket, PutBucketLifecycle, kAll, "lifecycle"},
+      {"DeleteBucketLifecycle", "DELETE", kBucket, DeleteBucketLifecycle, kAll, "lifecycle"},
       {"GetBucketPolicy", "GET", kBucket, GetBucketPolicy, kList, "policy"},
       {"PutBucketPolicy", "PUT", kBucket, PutBucketPolicy, kAll, "policy"},
       {"DeleteBucketPolicy", "DELETE", kBucket, DeleteBucketPolicy, kAll, "policy"},

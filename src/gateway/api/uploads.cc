@@ -8,6 +8,7 @@
 #include "gateway/api/attributes.h"
 #include "gateway/api/digest_pipeline.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/lifecycle.h"
 #include "gateway/api/packing_class.h"
 #include "gateway/s3/error.h"
 #include "gateway/s3/limits.h"
@@ -102,6 +103,9 @@ Task<absl::StatusOr<UploadResult>> Store(Call& call, Upload upload, ByteSource& 
                       co_await writer.Commit(digests.at(&kMd5), std::move(upload.attributes)));
   CO_RETURN_IF_ERROR(call.CheckOutcome(committed.outcome()));
   result.modified_at_unix_ms = committed.modified_at_unix_ms();
+  if (committed.may_expire() && !is_part) {
+    co_await DescribeExpiration(call, writer.written_bytes(), result.modified_at_unix_ms);
+  }
   co_return result;
 }
 

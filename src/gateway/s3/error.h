@@ -50,6 +50,7 @@ inline constexpr S3ErrorKind kNoSuchBucket{"NoSuchBucket", 404};
 inline constexpr S3ErrorKind kNoSuchBucketPolicy{"NoSuchBucketPolicy", 404};
 inline constexpr S3ErrorKind kNoSuchCorsConfiguration{"NoSuchCORSConfiguration", 404};
 inline constexpr S3ErrorKind kNoSuchKey{"NoSuchKey", 404};
+inline constexpr S3ErrorKind kNoSuchLifecycleConfiguration{"NoSuchLifecycleConfiguration", 404};
 inline constexpr S3ErrorKind kNoSuchPublicAccessBlock{"NoSuchPublicAccessBlockConfiguration", 404};
 inline constexpr S3ErrorKind kNoSuchUpload{"NoSuchUpload", 404};
 inline constexpr S3ErrorKind kNotImplemented{"NotImplemented", 501};

@@ -101,6 +101,10 @@ std::string FindHostBucket(absl::string_view host, std::span<const std::string> 
 
 }  // namespace
 
+bool IsValidUtf8(absl::string_view text) {
+  return boost::beast::websocket::detail::check_utf8(text.data(), text.size());
+}
+
 std::string Target::GetRequestPath() const {
   return EncodeUriPath(absl::string_view(path).substr(is_virtual_hosted ? 1 + bucket.size() : 0));
 }
@@ -181,8 +185,7 @@ absl::Status ValidateKey(absl::string_view key) {
     return MakeS3Error(kKeyTooLong, absl::StrCat("the key is too long: key_bytes=", key.size(),
                                                  " max_key_bytes=", kMaxKeyBytes));
   }
-  if (key.empty() || absl::StrContains(key, '\0') ||
-      !boost::beast::websocket::detail::check_utf8(key.data(), key.size())) {
+  if (key.empty() || absl::StrContains(key, '\0') || !IsValidUtf8(key)) {
     return MakeS3Error(kInvalidUri, absl::StrCat("a key must be non-empty UTF-8 without NUL: key=",
                                                  EncodeUriPath(key)));
   }

@@ -59,4 +59,6 @@ absl::Status ValidateKey(absl::string_view key);
 // Parses decimal digits only: no sign, no white space.
 std::optional<uint64_t> ParseDecimal(absl::string_view text);
 
+bool IsValidUtf8(absl::string_view text);
+
 }  // namespace stripeline::gateway

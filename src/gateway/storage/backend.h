@@ -27,6 +27,7 @@ class Backend {
   Semaphore& speculative_decode_lock() { return speculative_decode_lock_; }
 
   const ClusterConfig& config() const { return shared_.config; }
+  Duration lifecycle_day() const { return shared_.options.lifecycle_day; }
   const ReadOptions& read_options() const { return shared_.options.reads; }
   GatewayMetrics& metrics() { return shared_.metrics; }
   ClusterMonitor& cluster_monitor() { return shared_.cluster; }

@@ -17,6 +17,8 @@ struct PackingClass {
   // Equal for objects that their buckets' rules archive at the same age. An object without it
   // shares no block with other buckets.
   std::optional<int64_t> transition_id;
+  // In its place while buckets do not share: it keeps the prefixes of one bucket apart.
+  std::optional<int64_t> unshared_transition_id;
 
   auto operator<=>(const PackingClass&) const = default;
 };
