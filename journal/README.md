@@ -96,6 +96,8 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Metadata at 10 and 100 million block records](metadata-scale.md)
 - [A voter on a full disk, on corrupt tables and on another etcd](metadata-host-faults.md)
 - [Cluster time](cluster-time.md)
+- [Lifecycle rules](lifecycle-rules.md)
+- [Undelete](undelete.md)
 - [Metadata groups: the protocol](metadata-groups.md)
 - [Membership](membership.md)
 - [Last-read times](last-read-times.md)

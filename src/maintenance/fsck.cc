@@ -36,7 +36,7 @@ Task<absl::Status> WaitForNodes(ClusterViewWatcher& cluster) {
 
 // A restored group has forgotten which of its blocks the other groups had released. Their files are
 // gone, and no object is left whose deletion would end the problem. Readable ones stay, because
-// uploads and retained objects are not listed.
+// uploads are not listed.
 Task<absl::Status> ReleaseUnusedLostBlocks(FsckContext& context) {
   if (context.lost_block_ids.empty() || !context.options.report_to_meta ||
       context.report.is_resumed || context.cluster.view().cluster().deletes_frozen()) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "maintenance/fsck.h"
+#include "metadata/bucket_settings.h"
 #include "metadata/block_copies.h"
 #include "metadata/metadata_test_support.h"
 #include "metadata/packed_block_test_support.h"
@@ -127,6 +128,16 @@ TEST_F(FsckRecordsTest, RangesCoverEveryObjectOnceAndResumeAfterAnError) {
   EXPECT_EQ(progress_.object_count(), 5010);
   EXPECT_EQ(progress_.problem_counts().at("broken_object"), 5001);
   EXPECT_EQ(progress_.stripe_count(), 1);
+}
+
+TEST_F(FsckRecordsTest, RetainedObjectsAreChecked) {
+  proto::RetentionSetting setting;
+  setting.set_retention_ms(1000);
+  Call(metadata::MakeSettingRequest(kBucket, setting));
+  DeleteObject("0");
+  EXPECT_THAT(RunFsck().problem_counts, IsEmpty());
+  EditPiece(0, [](proto::BlockRecord& piece) { piece.set_deleted(true); });
+  ExpectProblem(RunFsck(), "broken_object", "(retained)");
 }
 
 TEST_F(FsckRecordsTest, AFingerprintThatContradictsTheOthersIsAWrongParity) {

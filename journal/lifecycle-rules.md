@@ -1,0 +1,73 @@
+# Lifecycle rules
+
+## Problem
+
+One `[nightly]` rule served the whole cluster, and nothing expired. Julebrook has 40 billion objects, so a daily pass over them, which
+is how Ceph and MinIO expire, is out: a replica lists 356,000 keys/s, or 31 hours a pass. Expiration is also the first deletion that no
+client asks for, so a wrong clock or a stale rule would destroy data.
+
+## Finding what is due
+
+Only the chosen design was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| A pass over each rule's prefix | Costs what exists. |
+| The write-order index of blocks | Holds only replicated blocks, and a block does not name its objects. |
+| An index for each rule, by modification time | A shorter rule needs no backfill. But nested prefixes and size filters need several entries for an object, a removed rule needs a cleanup pass, and the heads of all indexes need a second queue. |
+| **One queue for each group, by due time, whose entries are hints** | Chosen. One entry for an object under a rule, and one cursor. Uploads and retained objects use the same queue. |
+
+The entry decides nothing: the transaction that removes a record reads it, and the bucket's current rules, again. So an overwrite, a
+longer, disabled or removed rule, and a move to another group need no cleanup to be safe. A stale entry is dropped or postponed when it is due.
+Only a new or shorter rule needs a backfill, of its prefix. The group starts it in the transaction that changes its copy of the bucket, by
+comparing the rules with those of its last backfill.
+
+Within one midnight the entries are in write order, so the frames of a block are released together.
+
+A bucket without rules pays nothing on a PUT: the transaction already read the bucket's record for each write, and now reads it once. A
+lookup has one more point read, of a key that exists only for buckets with rules. That is the price of `x-amz-expiration`. The alternative,
+the gateway's cache of buckets, makes the first GET of each minute to a quiet bucket wait for a poll, so only buckets with rules use it.
+
+## Not removing what is not due
+
+| Danger | Guard |
+|---|---|
+| A group lags behind a removed rule | The change is acknowledged only once every group has it, and a group that has not reached the root for 2 s expires nothing. |
+| A restore brings a removed rule back | The rules carry the root's recovery number, and remove nothing under another until `lifecycle resume` or a new PUT. Waiting for `metadata confirm` would not do: S3 is suspended until then, so nobody could correct the rule first. Waiting for a quarantine would only delay the loss. |
+| A restore has lost an update or an undelete | For one quarantine the released files are kept, as those of restored parts are, and uploads are not aborted. |
+| One or two voters have a wrong clock | [Cluster time](cluster-time.md). |
+| All clocks step ahead | The expiration clock. It advances by the writer's monotonic clock, and follows cluster time at a tenth of that rate. A step of a year that lasts an hour makes removals 6 minutes early. |
+| All clocks step back, so that new objects look old afterwards | An object's age starts at the later of the two clocks. |
+
+A step cannot be told from an outage, so a cluster that was off for a day expires late, and is on time again after ten days or
+`lifecycle sync-clock`. Accepting any step that has lasted a day was the alternative: it ends the delay sooner, but then removes everything at once.
+Differences under a minute are closed at once, because each change of the writer loses a few seconds.
+
+Not guarded: a rollback that nobody detects, and clocks that are wrong when a group sees its first rule or retention.
+
+## Transitions
+
+The groups match blocks against their own copy of the rules, so neither the job's record nor a request grows with the number of buckets. The
+archiver only finds the youngest cutoff, at which the scan of the write-order index ends. That scan also passes the replicated blocks of buckets
+without rules. `[nightly]` and the rules are a union: `unread_for` does not hold back a rule, which would then not be honored in full.
+
+Without `[nightly]` a rule would never act, so one job runs each UTC day while a rule exists and an old block does. A size filter on a transition is
+refused, because small objects share blocks. Uploads under a transition rule get blocks of their own; older mixed blocks are archived whole.
+
+## Shares by day and night
+
+`[nightly] link_share` replaces the configured share within the window, and `set-share` still wins over both. A lower share takes up to 2 s to
+reach every sender, so each link gets the lower of its two shares 5 s before a boundary.
+
+## Measurements
+
+`benchmarks/lifecycle.py` times each step.
+
+## ceph/s3-tests
+
+Of the 48 tests with `lifecycle` in their name or marks, 21 pass: 19 with `lifecycle_day = "4s"`, and the two of the header, which count real days, with the
+default. 12 skip themselves for lack of further storage classes. 15 need versioning or tags. One of those only stores a `NoncurrentVersionExpiration`,
+which S3 accepts on an unversioned bucket. It is refused here, because its author would expect it to keep, or to end, what the retention keeps.
+
+`test_lifecycle_expiration_date` lists its objects right after it has stored a rule with a past date. Such records are queued 3 s ahead, which also lets
+every gateway announce the expiration first.
