@@ -58,3 +58,7 @@ Only the sum of the changes was measured. An earlier stub run on an overloaded m
 Another lab run with the default share timed out in its final check, and is not in the table.
 
 Next: let a repair flow catch up after it has yielded to a read, as archival's do, and separate the p99 of decoded reads from that of the others.
+
+## The rebuild at the default share
+
+**Question for 66 machines:** what do the changes below gain on 2,400 nodes, with over 800 stripes in each lost rack? `scenarios/machines-rebuild.toml`, old and new alternately on one cluster.
