@@ -31,7 +31,7 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
     topology.write_text(
         run_command(
             [lab, "topology", str(scenario_path), f"--data-directory={directory / 'data'}"]
-            + ["--node-hosts", *addresses[1:], "--gateway-hosts", *addresses[1:3]]
+            + ["--node-hosts", *addresses[1:], "--gateway-hosts", *addresses[:3]]
             + ["--meta-hosts", *addresses[:5], "--archiver-hosts", addresses[0]]
         )
     )

@@ -18,6 +18,7 @@ STUB_OPTIONS = "--settle-seconds 1 --writes-per-s 50"
 # The arguments of each run, in a directory that holds scenario.toml, and a pattern of its output.
 RUNS = {
     f"archiver_scale.sh c 320 100 job --seconds 120 {STUB_OPTIONS}": '"state":"done"',
+    "archiver_scale.sh c 160 1000 plan": r'(?s)"selected_blocks":\s*1000\b.*plan_s=',
     f"archiver_scale.sh c 160 100 restart --nodes 8 {STUB_OPTIONS}": '"reconcile_s"',
     f"archiver_scale.sh c 160 1000 fsck changes --orphan-fraction 0.1 {STUB_OPTIONS}": (
         r'"problem_counts":\{"orphan_file":\d+\}'

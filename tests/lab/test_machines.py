@@ -65,7 +65,8 @@ def test_report_passes_a_correct_run_and_catches_changed_files(tmp_path: Path) -
     report = create_report(tmp_path)
     assert report["promise_violations"] == []
     assert report["archived_bytes"] > report["cold_bytes"] / 2
-    assert report["reads"]["during"]["count"] > 0
+    separate_count = report["separate_gateway_reads"]["during"]["count"]
+    assert 0 < separate_count < report["reads"]["during"]["count"]
     assert report["final_read_count"] > report["cold_object_count"]
     assert report["crossings_per_stripe"] > 1 and 0 < report["cap_peak_ratio"] <= 1
     phases = report["time_breakdown"]["phases"]

@@ -82,11 +82,14 @@ def build_machines_report(scenario: Scenario, directories: Sequence[Path]) -> di
         rack_machines={rack: machines[path]["host"] for rack, path in racks.items()},
     )
     phases = _summarize_reads(reads, job)
+    # A gateway on a rack's machine competes with its nodes for processors and the network.
+    separate_reads = _read_optional(set(machines) - set(racks.values()), files.READS_FILE, Result)
     return build_report(observations, violations) | {
         "scenario": scenario.name,
         "seed": scenario.seed,
         "read_p99_ms": {phase: summary["p99_ms"] for phase, summary in phases.items()},
         "reads": phases,
+        "separate_gateway_reads": _summarize_reads(separate_reads, job),
         "puts": {"load": _summarize_results(uploads)},
         "read_errors": sum(result.outcome == FAILED for result in reads + final_reads),
         "write_errors": sum(result.outcome != OK for result in uploads),
