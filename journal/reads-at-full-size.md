@@ -5,3 +5,30 @@
 A job raises the p99 of reads 2.4 to 2.7 times, against a goal of 1.2 ([time-table.md](time-table.md)). Each gateway shared eight cores with 40 nodes and a network tunnel.
 How much of that rise is the machines', and how much the product's? Only separate machines show it: the 66 of the main job, and ten with only a gateway and its client.
 Plain TCP at the job's rate, and busy loops with its CPU time, serve as controls.
+
+## Result
+
+af7c7f7b on `machines-full-size`, one run, with 15% of the processor time stolen and up to 49% on one rack. All 70 gateways got 130 reads a second throughout. The controls ran on the 48 fast racks' machines, at the priority of archival's threads.
+
+| Read p50 / p99, ms | Gateways on fast racks' machines | On machines of their own | Lookups of the latter, from the histogram |
+|---|---|---|---|
+| Nothing, four periods of 8 to 10 s | 11 to 13 / 35 to 39 | 12 to 13 / 34 to 48 | 9 to 11 / 29 to 41 |
+| Plain TCP, 40 MB/s from each machine | 14 / 61 | 14 / 45 | 12 / 45 |
+| Copies in memory, two cores of each | 16 / 56 | 15 / 49 | 12 / 48 |
+| Both | 14 / 72 | 13 / 46 | 9 / 29 |
+| **The job** | 16 / **96** | 15 / **54** | 11 / 40 |
+| The job over the 10 s before it; over the mean of the four periods | 2.4; 2.6 | **1.12; 1.31** | |
+
+A second job, `machines-rebuild` at 7242a2a3 with four separate gateways, raised their p99 from 51 to 58 ms (**1.14**), and that of the shared ones from 61 to 119 ms.
+
+So most of the rise belongs to a gateway and its client that share processors and a tunnel with 40 nodes: the controls alone give it 1.9 times, without any archival. Through a separate gateway the job costs 6 to 13 ms at p99, and the controls 5 to 8 ms.
+The idle p99 varies by as much from one period to the next, so these machines cannot resolve 1.2 from 1.3. Three quarters of a read are its lookup, which needs two or three round trips of 2 ms or more.
+
+| Where the time went | |
+|---|---|
+| Time / uplink bound; rate from 10% to 90% / the bound's | 42.2 s / 29.8 s = 1.41; 0.83 |
+| Crossings per stripe; aborted attempts; violations | 2.08; 0; none |
+| Racks, 50% / 90% / last: first bytes; 99% of the bytes; last delete, s | 2.2 / 2.3 / 2.4; 39.5 / 39.8 / 41.0; 42.0 / 42.0 / 42.2 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 30% / 15% / 0% / 54% |
+| Above the bound, by `archive report` | Headers 3.0 s, crossings and uneven load 2.8 s, no link at its cap 2.6 s, planning 1.5 s, the network 1.4 s |
+| Last racks | Five slower machines, and one with more work |

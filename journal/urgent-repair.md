@@ -57,8 +57,35 @@ The goals were 1.25 (0.2.1: 3.2) and 1.5. Both are **missed** on real nodes. Pro
 Only the sum of the changes was measured. An earlier stub run on an overloaded machine, before the backlog order and the planner's new decodes, took 1.56 times the bound at 3.95 crossings and the same use of the caps.
 Another lab run with the default share timed out in its final check, and is not in the table.
 
-Next: let a repair flow catch up after it has yielded to a read, as archival's do, and separate the p99 of decoded reads from that of the others.
-
 ## The rebuild at the default share
 
-**Question for 66 machines:** what do the changes below gain on 2,400 nodes, with over 800 stripes in each lost rack? `scenarios/machines-rebuild.toml`, old and new alternately on one cluster.
+The first run at the default share (af7c7f7b, `machines-full-size`, 10.2 GB in 670 stripes) took **5.1 times** its bound. Fast uplinks carried 53% of their caps for 16 s. The other 31 s were a tail: one slow rack received 240 MB, three
+times as much as any other, and the last two repairs ended while a machine with 64% of its processor time stolen also delayed its gateway's reads. That led to three changes.
+
+| Cause | Change | By itself |
+|---|---|---|
+| A flow entered the queued mode, at half its rate, after any second below that: a wait for its input, or a lower rate at its start. A queued second is itself below it, so the flow stayed there. And repair flows never caught up after a pause. | Only the time lost to unacknowledged bytes counts. Flows catch up, except for a second after the queued mode. | Nothing in `lab-rebuild`, whose round trips are short: 1.56 to 1.65 without reads, 2.02 to 2.12 with them. The next change was in that build, and has no slow rack to act on there. |
+| Prices equalized the links' backlogs. The first plans so filled slow uplinks by choice, and later ones had no way around them. Repair also ignored slow machines. | Slow uplinks cost four times their backlog, and a rack's price follows its measured lateness, as in a job. The model and the leader share that code. | Not separated |
+| A decode needs eight or more uplinks at once. With three transfers on a link, the links averaged 63% of their caps. | Six | `lab-rebuild` without reads: 1.65 to **1.36**; twelve gave 1.42. With reads, 1.75 beside 2.27 for af7c7f7b; nine gave 2.06. |
+
+Each lab figure is one run on a machine with a load average of 60 to 80. Two further runs are left out, because their metadata writer stalled for over 10 s; the cause was not found. With reads, that scenario cannot reach its bound:
+decoded reads take 40% of each uplink, so repair is offered at most 40%, not 50%. Its read p99 was 157 to 164 ms with the changes, and 101 and 304 ms without.
+
+**Question for 66 machines:** what do the three gain on 2,400 nodes, with over 800 stripes in each lost rack? `scenarios/machines-rebuild.toml`, on one cluster that restarted with the other build between losses.
+The old build is 7242a2a3 without the three changes. 13% of the processor time was stolen, and over half on the worst machine.
+
+| A lost rack, beside 9,150 reads a second | New | Old | New |
+|---|---|---|---|
+| Rebuilt | 6.4 GB | 6.5 GB | 7.1 GB |
+| Time / the report's bound, s | 30.6 / 23.1 | 35.1 / 23.5 | 35.2 / 25.8 |
+| Ratio; the same without the racks lost earlier, which the report counts | **1.33** | 1.49; 1.46 | 1.37; **1.31** |
+| Crossings a byte | 3.30 | 3.30 | 3.30 |
+| 50% / 90% / all files, s | 16.3 / 27.9 / 30.6 | 17.8 / 30.6 / 35.1 | 18.9 / 32.1 / 35.2 |
+| Mean use of the caps, on the wire | 0.74 | 0.65 | 0.72 |
+| Racks' processors: computing / stolen | 15% / 14% | 14% / 13% | 15% / 13% |
+| Read p99 before / during, ms | 66 / 82 | 68 / 82 | 68 / 83 |
+
+I expected the pacer to double the rate. The gain is 10%, and the old build was far from the 2.0 and 5.1 of the small rebuilds: those measured their tails. Read p99 rises **1.2 times**, within its goal.
+
+**What stands between 1.32 and the goal of 1.25.** Headers and pacing allow 1.10 at these crossings. There is no tail left, and the fast uplinks carry 75 to 82% of their caps from the first second to the last. Their loads differ:
+in the last run the busiest sent 588 MB, 30.2 s at its cap, the median 550 MB and the five lightest 261 to 424 MB. So the busiest link was full 86% of the time. A decode reads ten of eleven remaining pieces, which leaves the planner almost no choice of senders.

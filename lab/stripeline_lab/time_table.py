@@ -8,7 +8,11 @@ def format_time_table(report: Mapping[str, Any]) -> str:
     rows = [("Figure", "Value"), ("---", "---")]
     if report["time_breakdown"]:
         rows += [*_list_result_rows(report), *_list_breakdown_rows(report["time_breakdown"])]
-    for phase, reads in report["reads"].items():
+    separate_reads = {
+        f"{phase}, through separate gateways": reads
+        for phase, reads in report.get("separate_gateway_reads", {}).items()
+    }
+    for phase, reads in (report["reads"] | separate_reads).items():
         if reads["count"]:
             latency = f"{reads['p50_ms']:.1f} / {reads['p99_ms']:.1f}"
             rows.append((f"Reads {phase}, p50 / p99 in ms", f"{latency}; {reads['errors']} failed"))
