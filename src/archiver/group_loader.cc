@@ -16,7 +16,6 @@ using Purpose = SelectionQuery::Purpose;
 
 // A page is parsed on the event loop, which it should hold for a few milliseconds at most.
 constexpr uint32_t kBlocksPerPage = 4000;
-constexpr uint32_t kEntriesPerSampledPage = 10'000;
 constexpr Duration kListingRetryDelay = 1s;
 
 absl::Status AppendBlock(const proto::BlockRecord& record, GroupId group, double read_rate,
@@ -98,8 +97,6 @@ Task<absl::Status> GroupLoader::ListSample(size_t block_count, Segment& segment)
   request_.clear_after_write_sequence();
   while (!is_finished_) {
     request_.set_sample_fraction(segment.sample_fraction < 1 ? segment.sample_fraction : 0);
-    const bool is_sparse = segment.sample_fraction * kEntriesPerSampledPage < kBlocksPerPage;
-    request_.set_limit(is_sparse ? kEntriesPerSampledPage : kBlocksPerPage);
     CO_RETURN_IF_ERROR(co_await LoadMore(segment));
     // The fraction only falls, so the blocks listed so far contain the final sample.
     segment.sample_fraction =

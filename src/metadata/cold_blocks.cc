@@ -1,7 +1,9 @@
 // Last-read times, and the selection of cold blocks for archival.
 
 #include <algorithm>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "metadata/block_copies.h"
 #include "metadata/block_sample.h"
@@ -148,27 +150,33 @@ absl::StatusOr<proto::SelectColdBlocksResponse> SelectColdBlocks(
   int recent_run_length = 0;
   const Table table = request.is_backlog_only() ? Table::kBacklog : Table::kUnarchived;
   TransitionMatcher transitions(state, request.lifecycle_unix_ms());
-  state.store().Scan(
-      MakeKey(table, request.after_write_sequence() + 1), MakeKey(table, last_sequence) + '\0',
-      [&](std::string_view key, std::string_view value) {
-        if (remaining_count-- == 0) {
-          response.set_finished(false);
-          return false;
-        }
-        response.set_next_after_write_sequence(DecodeKeyInteger<uint64_t>(key.substr(1)));
-        const auto entry = ParseRecord<proto::UnarchivedRecord>(value);
-        if (IsTooRecent(request, entry.written_at_unix_ms()) &&
-            IsTooRecentForRules(request, entry.written_at_unix_ms())) {
-          return ++recent_run_length < kMaxRecentRunLength;
-        }
-        recent_run_length = 0;
-        if (response.is_sample() &&
-            GetSampleKey(response.next_after_write_sequence()) >= request.sample_fraction()) {
-          return true;
-        }
-        AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, transitions, response);
-        return true;
-      });
+  // A sample skips from each of its runs to the next.
+  std::optional<uint64_t> scan_start = request.after_write_sequence() + 1;
+  const auto visit_entry = [&](std::string_view key, std::string_view value) {
+    if (remaining_count-- == 0) {
+      response.set_finished(false);
+      return false;
+    }
+    response.set_next_after_write_sequence(DecodeKeyInteger<uint64_t>(key.substr(1)));
+    const auto entry = ParseRecord<proto::UnarchivedRecord>(value);
+    if (IsTooRecent(request, entry.written_at_unix_ms()) &&
+        IsTooRecentForRules(request, entry.written_at_unix_ms())) {
+      return ++recent_run_length < kMaxRecentRunLength;
+    }
+    recent_run_length = 0;
+    if (response.is_sample() &&
+        GetSampleKey(response.next_after_write_sequence()) >= request.sample_fraction()) {
+      scan_start = FindNextSampleRun(response.next_after_write_sequence(),
+                                     std::min(last_sequence, cursors.last_write_sequence()),
+                                     request.sample_fraction());
+      return false;
+    }
+    AddIfCold(state, request, cursors.reads_lost_at_unix_ms(), entry, transitions, response);
+    return true;
+  };
+  while (const std::optional<uint64_t> start = std::exchange(scan_start, std::nullopt)) {
+    state.store().Scan(MakeKey(table, *start), MakeKey(table, last_sequence) + '\0', visit_entry);
+  }
   return response;
 }
 

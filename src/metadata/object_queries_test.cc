@@ -239,6 +239,17 @@ TEST_F(ObjectQueriesTest, ColdSelectionReturnsOnlyTheSample) {
   EXPECT_TRUE(page.is_sample() && page.finished());
   EXPECT_EQ(sequences, expected_sequences);
   EXPECT_NEAR(sequences.size(), 2.5 * kSampleRunLength, kSampleRunLength);
+
+  sequences.clear();
+  request.set_limit(7);
+  for (bool is_finished = false; !is_finished;) {
+    const proto::SelectColdBlocksResponse short_page = Call(request);
+    for (const proto::ColdBlock& cold : short_page.blocks())
+      sequences.push_back(cold.block().write_sequence());
+    request.set_after_write_sequence(short_page.next_after_write_sequence());
+    is_finished = short_page.finished();
+  }
+  EXPECT_EQ(sequences, expected_sequences);
 }
 
 }  // namespace
