@@ -63,6 +63,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [One view and one connection pool in a gateway](gateway-shared-state.md)
 - [Why blocks were short](full-blocks.md)
 - [The read tail on stalling machines](read-tail.md)
+- [Read latency beside a job on 2,400 nodes](reads-at-full-size.md)
 - [Batched lookups, and the cost of a request](batched-lookups.md)
 - [Bucket settings and delivery to browsers](public-delivery.md)
 - [Usage by bucket](bucket-usage.md)
