@@ -8,6 +8,7 @@
 
 #include "client/meta_listings.h"
 #include "maintenance/verification.h"
+#include "metadata/copy_messages.h"
 #include "planning/plan_flows.h"
 
 namespace stripeline {
@@ -32,9 +33,8 @@ Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempt
   const auto run_worker = [&]() -> Task<void> {
     while (next_index < attempts.size()) {
       const CompactionInputs& inputs = attempts[next_index++];
-      const std::vector<std::string>& block_ids = inputs.block_ids;
       // A job would skip a selected block whose ID has changed.
-      if (block_ids.size() == 1 && !inputs.base_stripe && services_.is_job_running()) continue;
+      if (inputs.blocks.size() == 1 && !inputs.base_stripe && services_.is_job_running()) continue;
       Semaphore::Permit slot = co_await attempt_slots_.Acquire();
       const absl::Status status = co_await CompactBlocks(inputs);
       slot.Release();
@@ -43,7 +43,7 @@ Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempt
       const char* step = inputs.base_stripe ? "reuse_slots" : "shorten";
       metrics_.steps.Add({{"step", step}, {"result", status.ok() ? "done" : "failed"}}).Increment();
       spdlog::info("compaction step={} block_count={} first_block_id={}: {}", step,
-                   block_ids.size(), EncodeHex(block_ids.front()), status.ToString());
+                   inputs.blocks.size(), EncodeHex(inputs.blocks.front().front()), status.ToString());
     }
   };
   std::vector<Task<void>> workers(GetConcurrency());
@@ -53,9 +53,7 @@ Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempt
 }
 
 Task<absl::Status> CompactionRunner::CompactBlocks(const CompactionInputs& inputs) {
-  proto::LookupLiveRangesRequest request;
-  request.mutable_block_ids()->Add(inputs.block_ids.begin(), inputs.block_ids.end());
-  CO_ASSIGN_OR_RETURN(const auto blocks, co_await FetchLiveRanges(meta_, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto blocks, co_await FetchLiveRanges(meta_, inputs.MakeLookup()));
   const auto generate_id = [this] { return RawId::Generate().WithOwnerGroup(meta_group_); };
   CO_ASSIGN_OR_RETURN(
       CompactionAttempt attempt,
@@ -106,16 +104,16 @@ Task<absl::StatusOr<PlanResult>> CompactionRunner::RunPlan(const Plan& plan,
 
 Task<absl::Status> CompactionRunner::ShortenCopy(CompactionAttempt& attempt,
                                                  const CompactionAttempt::Shortening& shortening) {
-  const proto::SourceCopy& source = shortening.request.source();
   proto::VerifyCopiesRequest scan;
-  *scan.add_copies() = source;
+  for (const auto& part : ListShortenedSources(shortening.request)) *scan.add_copies() = part.source();
   const ControlOptions options{.expected_response_bytes = kReportBytes,
                                .timeout = kShorteningTimeoutFactor * GetVerifyTimeout(scan)};
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await services_.runner.channel().Call<proto::ShortenCopyResponse>(
                           shortening.node, shortening.request, options));
-  if (response.failure().has_bad_copy_id()) {
-    CO_RETURN_IF_ERROR(co_await ReportBadCopy(meta_, shortening.node, source.copy_id(),
+  const std::string& bad_copy_id = response.failure().bad_copy_id();
+  if (std::ranges::count(scan.copies(), bad_copy_id, &proto::SourceCopy::copy_id) > 0) {
+    CO_RETURN_IF_ERROR(co_await ReportBadCopy(meta_, shortening.node, bad_copy_id,
                                               response.failure().message()));
   }
   if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());

@@ -9,6 +9,7 @@
 
 #include "base/version.h"
 #include "maintenance/group_lookup.h"
+#include "packing/block_sizes.h"
 #include "repair/slot_reuse.h"
 
 namespace stripeline {
@@ -112,7 +113,7 @@ Task<absl::Status> Compactor::CompactStripePages(proto::CompactionFilter filter)
 
 Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& records) {
   const auto is_recipient = std::bind_front(&CompactionPolicy::ShouldReuseSlots, &policy());
-  if (services_.cluster.view().cluster().format_version() <= kPreviousProtocolVersion ||
+  if (!IsClusterUpgraded() ||
       std::ranges::none_of(records, is_recipient)) {
     co_return absl::OkStatus();
   }
@@ -126,7 +127,7 @@ Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& recor
       CompactionInputs& inputs =
           attempts.emplace_back(CompactionInputs{.base_stripe = *update.stripe});
       for (const SlotAssignment& slot : update.slots) {
-        inputs.block_ids.push_back(slot.source_block_id);
+        inputs.blocks.push_back({slot.source_block_id});
         inputs.piece_indexes.push_back(slot.piece_index);
       }
     }
@@ -146,6 +147,17 @@ Task<size_t> Compactor::WaitForAttempts(std::vector<CompactionInputs> attempts) 
   co_return committed_count;
 }
 
+bool Compactor::IsClusterUpgraded() const {
+  return services_.cluster.view().cluster().format_version() > kPreviousProtocolVersion;
+}
+
+uint64_t Compactor::GetMaxMergedBytes() const {
+  if (!IsClusterUpgraded()) return 0;
+  const auto stored_bytes = static_cast<uint64_t>(services_.cluster.view().space().object_bytes());
+  return ChooseBlockSizes(stored_bytes / services_.groups.group_count(), services_.options.max_block_size, /*pack_objects=*/true)
+      .packed_bytes;
+}
+
 int64_t Compactor::GetWindowSize() const {
   return std::clamp(stripe_count() / kStripesPerWindowStripe, kMinWindowStripeCount,
                     kMaxWindowStripeCount);
@@ -155,7 +167,7 @@ Task<absl::Status> Compactor::CompactBlocks(const proto::ListBlocksResponse& pag
   std::vector<CompactionInputs> attempts;
   for (const proto::BlockRecord& block : page.blocks()) {
     if (policy().IsDue(block, GetUnixMilliseconds()) && CanShorten(block, topology())) {
-      attempts.push_back({.block_ids = {block.block_id()}});
+      attempts.push_back({.blocks = {{block.block_id()}}});
     }
   }
   co_await WaitForAttempts(std::move(attempts));
@@ -210,9 +222,9 @@ bool Compactor::CanStartWindow(const Window& window) {
 Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_count) {
   while (true) {
     std::vector<CompactionInputs> attempts;
-    for (auto& block_ids :
-         RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack)) {
-      attempts.push_back({.block_ids = std::move(block_ids)});
+    for (NewStripe& blocks : RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack,
+                                           GetMaxMergedBytes())) {
+      attempts.push_back({.blocks = std::move(blocks)});
     }
     const size_t committed_count =
         co_await runner_.RunAttempts(std::move(attempts), has_progressed_);

@@ -34,6 +34,9 @@ class Compactor {
   int64_t stripe_count() const {
     return services_.cluster.view().space().stripe_count() / services_.groups.group_count();
   }
+  // Version 0.2.1 knows neither updates of stripes nor merged blocks.
+  bool IsClusterUpgraded() const;
+  uint64_t GetMaxMergedBytes() const;
   int64_t GetWindowSize() const;
 
   // Compacts what is overdue, and then what is due, the highest gain first.

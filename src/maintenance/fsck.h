@@ -43,7 +43,8 @@ struct FsckOptions {
 // A shortened file that its node has proposed as the replacement of an unreadable block.
 struct ProposedFile {
   proto::VerifiedCopy copy;
-  proto::BlockOrigin origin;
+  proto::BlockOrigin origin;  // Of a merged file, that of the unreadable block.
+  bool is_merged = false;
 };
 
 // What the checks share. Safe on a cluster in use: a finding is confirmed against the current

@@ -199,7 +199,9 @@ Task<absl::Status> NodeCheck::OfferFiles(std::span<const std::string> copy_ids) 
   for (const proto::AdoptFilesResponse::File& file : response.files()) {
     context_.forgotten_stripes.AddFile(file.block_id(), {node_, file.disk_index(), file.copy_id()});
     context_.forgotten_stripes.AddParity(node_, file.block_id(), file.manifest());
-    if (!file.origin_block_id().empty()) context_.origin_block_ids.insert(file.origin_block_id());
+    for (size_t offset = 0; offset < file.origin_block_id().size(); offset += kIdSizeBytes) {
+      context_.origin_block_ids.insert(file.origin_block_id().substr(offset, kIdSizeBytes));
+    }
     if (file.is_version_1() && !file.has_manifest()) {
       context_.possible_parity_block_ids.push_back(file.block_id());
     }

@@ -62,7 +62,7 @@ class StripeRebuild {
       // The other checks report the objects of a block that too few pieces are left to decode.
       if (absl::IsNotFound(result)) continue;
       context_.protected_block_ids.insert(stripe_.GetBlockId(index));
-      if (!source_ids_[index].empty()) context_.protected_block_ids.insert(source_ids_[index]);
+      context_.protected_block_ids.merge(source_ids_[index]);
       status.Update(AddContext(result, "block_id=" + EncodeHex(stripe_.GetBlockId(index))));
     }
     co_return status;
@@ -173,18 +173,24 @@ class StripeRebuild {
                         co_await ReadOriginTrailer(stripe_.GetBlockId(index),
                                                    stripe_.GetLength(index), read_range));
     if (!origin) co_return false;
+    absl::StatusOr<bool> result = false;
+    for (const proto::BlockOrigin& part : ListOrigins(*origin)) {
+      // Every source is examined, because each is protected by this stripe.
+      const absl::StatusOr<bool> is_needed = co_await IsPartNeeded(index, part);
+      if (!result.value_or(false) && is_needed.value_or(true)) result = is_needed;
+    }
+    co_return result;
+  }
+
+  Task<absl::StatusOr<bool>> IsPartNeeded(int index, const proto::BlockOrigin& origin) {
     proto::LookupLiveRangesRequest request;
-    request.add_block_ids(origin->block_id());
+    request.add_block_ids(origin.block_id());
     CO_ASSIGN_OR_RETURN(const auto found, co_await context_.meta.Call(std::move(request)));
     const proto::LiveBlock& source = found.blocks(0);
-    CO_ASSIGN_OR_RETURN(const ByteRanges live, DecodeRanges(source.live_runs()));
-    CO_ASSIGN_OR_RETURN(const ByteRanges kept, DecodeRanges(origin->kept_runs()));
-    if (MapToShortened(kept, MapToOriginal(GetKeptRanges(source.block()), live)).empty()) {
-      co_return false;
-    }
-    source_ids_[index] = source.block().block_id();
+    if (!HoldsLiveBytes(origin, source)) co_return false;
+    source_ids_[index].insert(source.block().block_id());
     CO_ASSIGN_OR_RETURN(const bool is_lost, co_await IsLost(source.block()));
-    if (!is_lost || IsProposed(index, origin->block_id())) co_return false;
+    if (!is_lost || IsProposed(index, origin.block_id())) co_return false;
     // Before the write, because the new file would confirm the file that it was read from.
     const BlockEvidence evidence = GetManifestEvidence(context_, stripe_.manifest.blocks(index));
     CO_ASSIGN_OR_RETURN(const auto refusal,
@@ -311,8 +317,8 @@ class StripeRebuild {
   std::set<std::string> excluded_copy_ids_;
   std::map<std::string, int> read_unlisted_files_;  // The piece index, by copy ID.
   std::array<std::optional<proto::BlockRecord>, kDataPieceCount> records_;
-  // For a piece without a record, the known block that it is a shortened copy of.
-  std::array<std::string, kDataPieceCount> source_ids_;
+  // For a piece without a record, the known blocks that it is a shortened copy of.
+  std::array<std::set<std::string>, kDataPieceCount> source_ids_;
 };
 
 }  // namespace

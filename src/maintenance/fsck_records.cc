@@ -186,7 +186,7 @@ Task<absl::Status> CheckExtents(RecordCheck& check, const std::string& bucket,
                                 std::span<const ObjectExtent> extents, ReportedProblems& reported) {
   CO_ASSIGN_OR_RETURN(const ByteRanges stored_ranges, DecodeRanges(block.live_runs()));
   // By the offsets of extents. Empty if the block is unknown.
-  const ByteRanges live_ranges = MapToOriginal(GetKeptRanges(block.block()), stored_ranges);
+  const ByteRanges live_ranges = OriginMap::FromBlock(block.block()).MapFromStored(stored_ranges);
   if (AreAllCopiesDamaged(block.block()))
     check.context.used_damaged_block_ids.insert(block.block().block_id());
   bool is_unreadable = false;

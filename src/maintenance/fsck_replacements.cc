@@ -6,6 +6,7 @@
 
 #include "client/node_client.h"
 #include "maintenance/group_lookup.h"
+#include "metadata/copy_messages.h"
 #include "metadata/recovery.h"
 #include "packing/block_origin.h"
 #include "packing/trailer.h"
@@ -114,17 +115,64 @@ std::vector<Candidate> RankCandidates(const FsckContext& context,
   return candidates;
 }
 
+proto::OfferFilesRequest MakeOffer(const proto::VerifiedCopy& copy, const proto::BlockOrigin& origin) {
+  proto::OfferFilesRequest request;
+  request.set_node_id(copy.node_id());
+  request.set_incarnation(copy.incarnation());
+  *request.add_files() = copy;
+  (*request.mutable_origins())[0] = origin;
+  return request;
+}
+
+// Returns whether the metadata would let `file` replace the block of its origin. An offer without a
+// fingerprint changes nothing.
+Task<absl::StatusOr<bool>> IsNeeded(FsckContext& context, ProposedFile file) {
+  file.copy.clear_fingerprint();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await context.GetOwner(file.copy.copy_id())
+                                               .Call(MakeOffer(file.copy, file.origin)));
+  co_return !response.needed_files().empty();
+}
+
+// Has the node of a merged file write its part `file.origin` as a shortened block `block_id`. The
+// other parts may belong to blocks that are readable, or that other files replace.
+Task<absl::StatusOr<ProposedFile>> ExtractPart(FsckContext& context, ProposedFile file,
+                                               std::string block_id) {
+  const OriginMap map = OriginMap::FromOrigin(file.origin);
+  file.origin.clear_stored_offset();
+  proto::ShortenCopyRequest request;
+  proto::SourceCopy& source = *request.mutable_source();
+  source.set_copy_id(file.copy.copy_id());
+  source.set_block_id(file.copy.block_id());
+  source.set_length(file.copy.length());
+  source.set_crc32c(file.copy.crc32c());
+  source.set_disk_index(file.copy.disk_index());
+  *request.mutable_kept_runs() = EncodeRanges(map.MapToStored(map.kept));
+  request.set_trailer(EncodeTrailer(TrailerKind::kOrigin, block_id, file.origin));
+  proto::OutputCopy& output = *request.mutable_output();
+  output.set_copy_id(CopyId::Generate(GetOwnerGroup(block_id)).ToBytes());
+  output.set_block_id(std::move(block_id));
+  output.set_length(SumLengths(map.kept) + request.trailer().size());
+  const NodeId node = file.copy.node_id();
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context.rpc.Call<proto::ShortenCopyResponse>(
+                          context.cluster.GetAddress(node), request, {.timeout = kReadTimeout}));
+  if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());
+  file.copy = MakeVerifiedCopy(output, node, response.incarnation(), response.report());
+  co_return file;
+}
+
 // Returns the number of files that the metadata has adopted.
 Task<absl::StatusOr<uint64_t>> OfferCandidate(FsckContext& context, const Candidate& candidate) {
   uint64_t adopted_count = 0;
-  for (const ProposedFile* file : candidate.files) {
-    proto::OfferFilesRequest request;
-    request.set_node_id(file->copy.node_id());
-    request.set_incarnation(file->copy.incarnation());
-    *request.add_files() = file->copy;
-    (*request.mutable_origins())[0] = file->origin;
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await context.GetOwner(file->copy.copy_id()).Call(std::move(request)));
+  const std::string part_id =
+      BlockId::Generate(GetOwnerGroup(candidate.files.front()->copy.copy_id())).ToBytes();
+  for (const ProposedFile* proposed : candidate.files) {
+    ProposedFile file = *proposed;
+    if (file.is_merged) {
+      CO_ASSIGN_OR_RETURN(file, co_await ExtractPart(context, *proposed, part_id));
+    }
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context.GetOwner(file.copy.copy_id())
+                                                 .Call(MakeOffer(file.copy, file.origin)));
     adopted_count += response.adopted_count();
     context.report.adopted_copy_count += response.adopted_count();
   }
@@ -138,11 +186,8 @@ Task<absl::Status> AdoptBestCandidate(FsckContext& context, const std::string& o
   request.add_block_ids(original_id);
   CO_ASSIGN_OR_RETURN(const auto found, co_await context.meta.Call(std::move(request)));
   const proto::BlockRecord& source = found.blocks(0).block();
-  CO_ASSIGN_OR_RETURN(const ByteRanges live, DecodeRanges(found.blocks(0).live_runs()));
-  const ByteRanges original_live = MapToOriginal(GetKeptRanges(source), live);
   const auto has_live_bytes = [&](const Candidate& candidate) {
-    const auto kept = DecodeRanges(candidate.files.front()->origin.kept_runs());
-    return kept.ok() && !MapToShortened(*kept, original_live).empty();
+    return HoldsLiveBytes(candidate.files.front()->origin, found.blocks(0));
   };
   auto best = std::ranges::find_if(candidates, has_live_bytes);
   if (best != candidates.end()) {
@@ -185,8 +230,14 @@ Task<absl::StatusOr<std::optional<proto::BlockOrigin>>> ReadOriginTrailer(std::s
   if (!size || *size > footer_offset) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const std::string bytes, co_await read_range(footer_offset - *size, *size));
   proto::BlockOrigin origin;
-  if (!origin.ParseFromString(bytes)) co_return std::nullopt;
+  if (!origin.ParseFromString(bytes) || origin.merged_size() > kMaxMergedOriginCount) co_return std::nullopt;
   co_return origin;
+}
+
+bool HoldsLiveBytes(const proto::BlockOrigin& origin, const proto::LiveBlock& source) {
+  const ByteRanges live_ranges = OriginMap::FromBlock(source.block())
+                                     .MapFromStored(DecodeRanges(source.live_runs()).value_or(ByteRanges()));
+  return !OriginMap::FromOrigin(origin).MapToStored(live_ranges).empty();
 }
 
 Task<absl::StatusOr<std::vector<std::string>>> CollectProposals(
@@ -206,7 +257,14 @@ Task<absl::StatusOr<std::vector<std::string>>> CollectProposals(
     if (absl::IsNotFound(origin.status()) || absl::IsDataLoss(origin.status())) continue;
     CO_RETURN_IF_ERROR(origin.status());
     if (!*origin) continue;
-    context.proposed_files[(*origin)->block_id()].push_back({.copy = copy, .origin = **origin});
+    for (proto::BlockOrigin& part : ListOrigins(**origin)) {
+      ProposedFile file{.copy = copy, .origin = std::move(part), .is_merged = !(*origin)->merged().empty()};
+      if (file.is_merged) {
+        CO_ASSIGN_OR_RETURN(const bool is_needed, co_await IsNeeded(context, file));
+        if (!is_needed) continue;
+      }
+      context.proposed_files[file.origin.block_id()].push_back(file);
+    }
     copy_ids.push_back(copy.copy_id());
   }
   co_return copy_ids;

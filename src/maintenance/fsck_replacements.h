@@ -32,6 +32,9 @@ Task<absl::StatusOr<std::optional<proto::BlockOrigin>>> ReadOriginTrailer(std::s
                                                                           uint64_t block_length,
                                                                           RangeReader read_range);
 
+// Returns whether a file with `origin` holds live bytes of `source`, the block of that original.
+bool HoldsLiveBytes(const proto::BlockOrigin& origin, const proto::LiveBlock& source);
+
 // Adds the files of `response` that `node` has proposed as replacements to context.proposed_files,
 // and returns their copy IDs.
 Task<absl::StatusOr<std::vector<std::string>>> CollectProposals(

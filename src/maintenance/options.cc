@@ -46,6 +46,7 @@ absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& 
   RETURN_IF_ERROR(table.Finish());
   ASSIGN_OR_RETURN(options.placement, GetPlacementOptions(config));
   options.max_pieces_per_rack = config.max_pieces_per_rack;
+  options.max_block_size = config.max_block_size;
   return options;
 }
 

@@ -35,6 +35,7 @@ struct MaintenanceOptions {
   // From `[cluster]` and `[archive]`.
   PlacementOptions placement;
   int max_pieces_per_rack = 0;
+  uint64_t max_block_size = 0;
 };
 
 absl::StatusOr<MaintenanceOptions> ParseMaintenanceOptions(const ClusterConfig& config);

@@ -5,6 +5,8 @@
 
 #include <memory>
 
+#include "packing/block_origin.h"
+
 namespace stripeline {
 namespace {
 
@@ -55,7 +57,7 @@ absl::Status FilterNodeRequest(proto::MetaRequest& request) {
                      " bytes is malformed or has more than ", kMaxFieldCount, " fields"));
   }
   if (auto* offer = dynamic_cast<proto::OfferFilesRequest*>(body.get())) {
-    for (auto& [index, origin] : *offer->mutable_origins()) origin.clear_kept_runs();
+    for (auto& [index, origin] : *offer->mutable_origins()) origin = StripRanges(origin);
   }
   body->DiscardUnknownFields();
   request.DiscardUnknownFields();

@@ -3,8 +3,8 @@
 
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
+#include "metadata/block_replacement.h"
 #include "metadata/blocks.h"
-#include "metadata/compaction.h"
 #include "metadata/copy_holder.h"
 #include "metadata/deletion_rule.h"
 #include "metadata/disks.h"
@@ -12,6 +12,7 @@
 #include "metadata/operations.h"
 #include "metadata/protection.h"
 #include "metadata/replacement_proposals.h"
+#include "packing/block_origin.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -73,16 +74,17 @@ absl::Status AdoptFile(Transaction& state, const proto::BlockRecord& block,
 
 // A sealed block only loses live bytes, so any shortened file of it, even of an aborted attempt,
 // holds every object that has not been deleted. Returns the block that `file` would create.
+// A merged file is only ever proposed: fsck cuts a file for each original out of it.
 std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
                                                   const proto::BlockRecord& source,
                                                   const proto::BlockOrigin& origin,
                                                   const proto::VerifiedCopy& file) {
-  if (file.fingerprint().empty() || origin.kept_runs().empty()) {
+  if (file.fingerprint().empty() || origin.kept_runs().empty() || !origin.merged().empty()) {
     proto::BlockRecord unverified;
     unverified.set_length(file.length());
     return unverified;
   }
-  absl::StatusOr<proto::BlockRecord> block = MakeShortenedBlock(state, source, origin, file);
+  absl::StatusOr<proto::BlockRecord> block = MakeShortenedBlock(state, std::span(&source, 1), origin, file);
   if (!block.ok() || block->deleted()) return std::nullopt;
   return *std::move(block);
 }
@@ -112,7 +114,8 @@ absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
     std::optional<proto::BlockRecord> replaced;
     if (!block && request.origins().contains(index)) {
       const proto::BlockOrigin& origin = request.origins().at(index);
-      replaced = FindReplaceableBlock(state, origin.block_id());
+      RETURN_IF_ERROR(CheckCount("merged", origin.merged_size(), kMaxMergedOriginCount));
+      replaced = FindReplaceableBlock(state, origin);
       if (replaced) block = MakeReplacement(state, *replaced, origin, file);
     }
     if (!block || !IsFileNeeded(state, *block, file)) continue;
@@ -122,12 +125,12 @@ absl::StatusOr<proto::OfferFilesResponse> OfferFiles(Transaction& state,
     } else if (replaced && block->block_id().empty()) {
       // A node's offer has no kept_runs; see meta/node_request_filter.h.
       RETURN_IF_ERROR(CheckHolderIsCurrent(node, GetCopyHolder(file)));
-      RETURN_IF_ERROR(PutProposal(state, file, request.origins().at(index).block_id()));
+      RETURN_IF_ERROR(PutProposal(state, file, request.origins().at(index)));
     } else if (CheckContents(*block, file).ok()) {
       // An error, because the node reports a file that is not adopted as garbage.
       RETURN_IF_ERROR(CheckHolderIsCurrent(node, GetCopyHolder(file)));
       is_node_changed |= ResumeDrain(node, file.disk_index());
-      if (replaced) ReplaceBlock(state, *replaced, *block);
+      if (replaced) ReplaceBlocks(state, {*replaced}, *block);
       RETURN_IF_ERROR(AdoptFile(state, *block, file));
       response.set_adopted_count(response.adopted_count() + 1);
     }

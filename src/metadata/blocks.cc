@@ -176,7 +176,7 @@ void StoreBlock(Transaction& state, const proto::BlockRecord& before, proto::Blo
   }
   UpdateIndexes(state, before, after, cause);
   if (before.is_open() && !after.is_open()) MarkUnconfirmedAppends(state, before, after);
-  if (after.has_origin()) after.mutable_origin()->clear_kept_runs();
+  if (after.has_origin()) *after.mutable_origin() = StripRanges(after.origin());
   state.Put(MakeKey(Table::kBlock, after.block_id()), after);
 }
 
@@ -309,7 +309,11 @@ void ReleaseBlock(Transaction& state, const proto::BlockRecord& block,
                   proto::TombstoneCause cause) {
   if (block.deleted()) return;
   EraseHoles(state, block);
-  if (block.has_origin()) state.Delete(MakeKey(Table::kForward, block.origin().block_id()));
+  if (block.has_origin()) {
+    for (const proto::BlockOrigin& origin : ListOrigins(block)) {
+      state.Delete(MakeKey(Table::kForward, origin.block_id()));
+    }
+  }
   if (IsStriped(block) || state.Contains(MakeKey(Table::kPin, block.block_id()))) {
     proto::BlockRecord after = block;
     NoteDeleteTime(after, state.now_unix_ms());
@@ -332,7 +336,7 @@ void ReleaseRange(Transaction& state, const proto::BlockRecord& block, uint64_t 
   // After a restore, an object may name bytes that compaction has already removed.
   const ByteRanges holes = SubtractHoles(
       state, block,
-      MapToShortened(GetKeptRanges(block), {{.begin = offset, .end = offset + length}}));
+      OriginMap::FromBlock(block).MapToStored({{.begin = offset, .end = offset + length}}));
   if (holes.empty()) return;
   proto::BlockRecord after = block;
   NoteDeleteTime(after, state.now_unix_ms());

@@ -1,12 +1,11 @@
 // The queries and the commit of compaction.
 
-#include "metadata/compaction.h"
-
 #include <set>
 
 #include "coding/reed_solomon.h"
 #include "metadata/attempts.h"
 #include "metadata/block_copies.h"
+#include "metadata/block_replacement.h"
 #include "metadata/blocks.h"
 #include "metadata/compaction_gain.h"
 #include "metadata/compaction_index.h"
@@ -18,45 +17,55 @@
 #include "metadata/protection.h"
 #include "metadata/stripe_commit.h"
 #include "packing/block_origin.h"
-#include "packing/trailer.h"
 
 namespace stripeline::metadata {
 namespace {
 
 using Blocks = std::vector<proto::BlockRecord>;
 
-// Returns the ranges of `shortened` that are live in `source`.
-ByteRanges MapLiveRanges(const Reader& state, const proto::BlockRecord& source,
-                         const proto::BlockRecord& shortened) {
-  return MapToShortened(GetKeptRanges(shortened),
-                        MapToOriginal(GetKeptRanges(source), ListLiveRanges(state, source)));
+std::vector<std::string> ListSourceIds(const proto::ShortenedBlock& entry) {
+  std::vector<std::string> ids = {entry.source_block_id()};
+  ids.insert(ids.end(), entry.merged_source_block_ids().begin(),
+             entry.merged_source_block_ids().end());
+  return ids;
 }
 
-// A block that was erased during the attempt counts as a deleted one.
-proto::BlockRecord LoadSource(const Reader& state, const proto::ShortenedBlock& entry) {
-  if (auto source = state.FindBlock(entry.source_block_id())) {
-    state.AddKeptRuns(*source);
-    return *std::move(source);
+// Leaves out the blocks that were deleted during the attempt.
+Blocks LoadSources(const Reader& state, const proto::ShortenedBlock& entry) {
+  Blocks sources;
+  for (const std::string& block_id : ListSourceIds(entry)) {
+    if (auto source = state.FindBlock(block_id); source && !source->deleted()) {
+      state.AddKeptRuns(sources.emplace_back(*std::move(source)));
+    }
   }
-  proto::BlockRecord erased;
-  erased.set_deleted(true);
-  return erased;
+  return sources;
 }
 
 absl::StatusOr<proto::BlockRecord> PrepareBlock(const Transaction& state,
                                                 const proto::ShortenedBlock& entry) {
   if (entry.copies().empty()) return absl::InvalidArgumentError("a shortened block has no copy");
-  const proto::BlockRecord source = LoadSource(state, entry);
+  RETURN_IF_ERROR(CheckCount("merged_source_block_ids", entry.merged_source_block_ids_size(),
+                             kMaxMergedOriginCount));
+  const Blocks sources = LoadSources(state, entry);
   ASSIGN_OR_RETURN(proto::BlockRecord block,
-                   MakeShortenedBlock(state, source, entry.origin(), entry.copies(0)));
-  if (source.deleted()) return block;
-  const std::string name = "block_id=" + EncodeHex(source.block_id());
-  if (source.is_open() || state.Contains(MakeKey(Table::kPin, source.block_id()))) {
-    return absl::FailedPreconditionError(name + " is open or being archived");
+                   MakeShortenedBlock(state, sources, entry.origin(), entry.copies(0)));
+  uint64_t live_bytes = 0;
+  for (const proto::BlockRecord& source : sources) {
+    const std::string name = "block_id=" + EncodeHex(source.block_id());
+    if (source.is_open() || state.Contains(MakeKey(Table::kPin, source.block_id()))) {
+      return absl::FailedPreconditionError(name + " is open or being archived");
+    }
+    // A delete releases a dedicated block as a whole.
+    if (!entry.origin().merged().empty() &&
+        (!source.is_packed() || source.bucket() != block.bucket() || !HasCompactionIndex(state))) {
+      return absl::FailedPreconditionError(
+          name + " is dedicated or of another bucket, or the cluster's upgrade is unfinished");
+    }
+    live_bytes += SumLengths(ListLiveRanges(state, source));
   }
-  if (block.deleted() || GetOriginalId(block) != GetOriginalId(source) ||
-      GetDataLength(block) - block.deleted_bytes() != SumLengths(ListLiveRanges(state, source))) {
-    return absl::DataLossError(name + " has live bytes that the shortened block lacks");
+  if (live_bytes != (block.deleted() ? 0 : GetDataLength(block) - block.deleted_bytes())) {
+    return absl::DataLossError(absl::StrCat("block_id=", EncodeHex(entry.source_block_id()),
+                                            " has live bytes that the shortened block lacks"));
   }
   return block;
 }
@@ -64,8 +73,10 @@ absl::StatusOr<proto::BlockRecord> PrepareBlock(const Transaction& state,
 absl::Status PublishReplicas(Transaction& state, const proto::CommitCompactionRequest& request,
                              proto::BlockRecord& block) {
   const proto::ShortenedBlock& entry = request.blocks(0);
-  const proto::BlockRecord source = LoadSource(state, entry);
-  if (IsStriped(source)) return absl::FailedPreconditionError("the block was archived meanwhile");
+  const Blocks sources = LoadSources(state, entry);
+  if (std::ranges::any_of(sources, IsStriped)) {
+    return absl::FailedPreconditionError("the block was archived meanwhile");
+  }
   std::set<NodeId> node_ids;
   for (const proto::VerifiedCopy& copy : entry.copies()) {
     RETURN_IF_ERROR(CheckContents(block, copy));
@@ -78,7 +89,7 @@ absl::Status PublishReplicas(Transaction& state, const proto::CommitCompactionRe
       !IsFullyProtected(state, block)) {
     return absl::FailedPreconditionError("expected three replicas on distinct, available nodes");
   }
-  ReplaceBlock(state, source, block);
+  ReplaceBlocks(state, sources, block);
   return absl::OkStatus();
 }
 
@@ -101,7 +112,7 @@ absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequ
   ASSIGN_OR_RETURN(Blocks pieces,
                    PrepareProtectedStripe(state, commit, blocks, request.max_pieces_per_rack()));
   for (int index = 0; index < kDataPieceCount; ++index) {
-    ReplaceBlock(state, LoadSource(state, request.blocks(index)), blocks[index]);
+    ReplaceBlocks(state, LoadSources(state, request.blocks(index)), blocks[index]);
   }
   StoreStripe(state, commit, blocks, pieces);
   return absl::OkStatus();
@@ -117,9 +128,9 @@ absl::StatusOr<Blocks> FillSlots(const Transaction& state,
   for (int index = 0; index < request.blocks_size(); ++index) {
     const proto::ShortenedBlock& entry = request.blocks(index);
     if (entry.piece_index() >= kDataPieceCount || !IsStriped(data_blocks[entry.piece_index()]) ||
-        entry.copies_size() != 1) {
+        entry.copies_size() != 1 || !entry.merged_source_block_ids().empty()) {
       return absl::InvalidArgumentError(absl::StrCat(
-          "expected one block with one copy for the data slot piece_index=", entry.piece_index()));
+          "expected one source and one copy for the data slot piece_index=", entry.piece_index()));
     }
     proto::BlockRecord& slot = data_blocks[entry.piece_index()];
     if (slot.block_id() != entry.source_block_id() &&
@@ -163,7 +174,7 @@ absl::Status PublishUpdate(Transaction& state, const proto::CommitCompactionRequ
                                                          request.max_pieces_per_rack()));
   for (int index = 0; index < request.blocks_size(); ++index) {
     const proto::ShortenedBlock& entry = request.blocks(index);
-    ReplaceBlock(state, LoadSource(state, entry), data_blocks[entry.piece_index()]);
+    ReplaceBlocks(state, LoadSources(state, entry), data_blocks[entry.piece_index()]);
   }
   const Blocks old_pieces = ListRetiringPieces(state, *base);
   for (int index = 0; index < kStripePieceCount; ++index) {
@@ -183,12 +194,14 @@ absl::Status PublishCompaction(Transaction& state, const proto::CommitCompaction
   RETURN_IF_ERROR(CheckCopyListsAreCurrent(state));
   Blocks blocks;
   std::set<std::string> ids;
+  bool are_distinct = true;
   for (const proto::ShortenedBlock& entry : request.blocks()) {
     ASSIGN_OR_RETURN(blocks.emplace_back(), PrepareBlock(state, entry));
-    ids.insert({entry.source_block_id(), blocks.back().block_id()});
+    are_distinct &= ids.insert(blocks.back().block_id()).second;
+    for (const std::string& id : ListSourceIds(entry)) are_distinct &= ids.insert(id).second;
   }
   const bool is_update = !request.base_stripe_id().empty();
-  if (ids.size() != 2 * blocks.size() ||
+  if (!are_distinct ||
       (!is_update && blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
     return absl::InvalidArgumentError(
         absl::StrCat("expected 1 or 10 distinct blocks: block_count=", blocks.size()));
@@ -202,68 +215,6 @@ absl::Status PublishCompaction(Transaction& state, const proto::CommitCompaction
 }
 
 }  // namespace
-
-absl::StatusOr<proto::BlockRecord> MakeShortenedBlock(const Transaction& state,
-                                                      const proto::BlockRecord& source,
-                                                      const proto::BlockOrigin& origin,
-                                                      const proto::VerifiedCopy& report) {
-  RETURN_IF_ERROR(CheckId("block_id", report.block_id()));
-  ASSIGN_OR_RETURN(const ByteRanges kept, DecodeRanges(origin.kept_runs()));
-  if (state.FindBlock(report.block_id()) ||
-      report.length() != SumLengths(kept) + origin.ByteSizeLong() + kTrailerFooterBytes) {
-    return absl::InvalidArgumentError(absl::StrCat("block_id=", EncodeHex(report.block_id()),
-                                                   " is in use, or its length=", report.length(),
-                                                   " does not fit its ranges"));
-  }
-  proto::BlockRecord block;
-  block.set_block_id(report.block_id());
-  block.set_length(report.length());
-  block.set_crc32c(report.crc32c());
-  block.set_fingerprint(report.fingerprint());
-  *block.mutable_origin() = origin;
-  block.set_trailer_length(report.length() - SumLengths(kept));
-  const uint64_t live_bytes = SumLengths(MapLiveRanges(state, source, block));
-  if (live_bytes == 0) {
-    block.clear_origin();
-    block.set_deleted(true);
-    return block;
-  }
-  block.set_deleted_bytes(SumLengths(kept) - live_bytes);
-  if (block.deleted_bytes() > 0) block.set_first_deleted_at_unix_ms(state.now_unix_ms());
-  block.set_write_sequence(source.write_sequence());
-  block.set_written_at_unix_ms(source.written_at_unix_ms());
-  block.set_bucket(source.bucket());
-  block.set_key(source.key());
-  block.set_is_packed(source.is_packed());
-  block.set_is_infrequent_access(source.is_infrequent_access());
-  return block;
-}
-
-void ReplaceBlock(Transaction& state, proto::BlockRecord source, proto::BlockRecord& shortened) {
-  const std::string entry_key = MakeKey(Table::kUnarchived, source.write_sequence());
-  auto entry = state.GetOrDefault<proto::UnarchivedRecord>(entry_key);
-  if (!shortened.deleted()) {
-    const ByteRanges live_ranges = MapLiveRanges(state, source, shortened);
-    MarkUnconfirmedReplacement(
-        state, source, shortened,
-        SumLengths(live_ranges) < GetDataLength(source) - GetDeletedBytes(source));
-    AddHoles(state, shortened.block_id(), InvertRanges(live_ranges, GetDataLength(shortened)));
-    if (auto reads = state.store().Get(MakeKey(Table::kBlockReads, source.block_id()))) {
-      state.PutBytes(MakeKey(Table::kBlockReads, shortened.block_id()), *std::move(reads));
-    }
-    ReleaseBlock(state, source, proto::TOMBSTONE_COMPACTED);
-    proto::ForwardRecord forward;
-    forward.set_block_id(shortened.block_id());
-    *forward.mutable_kept_runs() = shortened.origin().kept_runs();
-    state.Put(MakeKey(Table::kForward, GetOriginalId(shortened)), forward);
-  }
-  InsertBlock(state, shortened);
-  if (entry.has_keys() && IsArchivable(shortened) &&
-      shortened.write_sequence() == source.write_sequence()) {
-    entry.set_block_id(shortened.block_id());
-    state.Put(entry_key, entry);
-  }
-}
 
 absl::StatusOr<proto::AttemptResult> CommitCompaction(
     Transaction& state, const proto::CommitCompactionRequest& request) {

@@ -37,4 +37,13 @@ proto::VerifiedCopy MakeVerifiedCopy(const Copy& copy, NodeId node_id, uint64_t 
   return verified;
 }
 
+inline std::vector<proto::ShortenCopyRequest::MergedSource> ListShortenedSources(
+    const proto::ShortenCopyRequest& request) {
+  std::vector<proto::ShortenCopyRequest::MergedSource> sources(1);
+  *sources[0].mutable_source() = request.source();
+  *sources[0].mutable_kept_runs() = request.kept_runs();
+  sources.insert(sources.end(), request.merged_sources().begin(), request.merged_sources().end());
+  return sources;
+}
+
 }  // namespace stripeline

@@ -288,8 +288,11 @@ void MarkUnconfirmedPieces(const Transaction& state, std::span<proto::BlockRecor
 
 void MarkUnconfirmedReplacement(const Transaction& state, proto::BlockRecord& source,
                                 proto::BlockRecord& shortened, bool lacks_live_bytes) {
-  if (!source.has_origin() && GetKeptRanges(shortened).back().end > source.length()) {
-    MarkUnconfirmedRelease(state, 0, shortened);
+  for (const proto::BlockOrigin& origin : ListOrigins(shortened)) {
+    if (origin.block_id() == source.block_id() &&
+        OriginMap::FromOrigin(origin).kept.back().end > source.length()) {
+      MarkUnconfirmedRelease(state, 0, shortened);
+    }
   }
   if (const auto since_unix_ms = FindUnconfirmedRelease(state, source);
       since_unix_ms && shortened.deleted_bytes() > 0) {

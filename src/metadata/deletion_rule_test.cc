@@ -1,6 +1,6 @@
 #include "metadata/deletion_rule.h"
 
-#include "metadata/compaction.h"
+#include "metadata/block_replacement.h"
 #include "metadata/history.h"
 #include "metadata/packed_block_test_support.h"
 #include "metadata/quarantine.h"
@@ -76,8 +76,8 @@ class DeleteConditionTest : public MetadataTest {
     file.set_length(kept_bytes + origin.ByteSizeLong() + kTrailerFooterBytes);
     const proto::BlockRecord source = state().GetBlock(block.id());
     Transaction transaction(store_, environment_, MakeId());
-    proto::BlockRecord shortened = MakeShortenedBlock(transaction, source, origin, file).value();
-    ReplaceBlock(transaction, source, shortened);
+    proto::BlockRecord shortened = MakeShortenedBlock(transaction, std::span(&source, 1), origin, file).value();
+    ReplaceBlocks(transaction, {source}, shortened);
     transaction.Finish();
     return shortened;
   }

@@ -5,6 +5,14 @@
 #include "metadata/slots.h"
 
 namespace stripeline::metadata {
+namespace {
+
+void SetRanges(proto::ForwardRecord forward, proto::BlockOrigin& origin) {
+  origin.mutable_kept_runs()->Swap(forward.mutable_kept_runs());
+  origin.set_stored_offset(forward.stored_offset());
+}
+
+}  // namespace
 
 std::vector<std::string> Reader::ListKeys(std::string_view begin, std::string_view end,
                                           size_t max_count) const {
@@ -84,15 +92,19 @@ std::optional<proto::BlockRecord> Reader::FindCurrentBlock(std::string_view bloc
     AddKeptRuns(*block);
   } else if (auto forward = Find<proto::ForwardRecord>(MakeKey(Table::kForward, block_id))) {
     block = GetBlock(forward->block_id());
-    block->mutable_origin()->mutable_kept_runs()->Swap(forward->mutable_kept_runs());
+    block->mutable_origin()->set_block_id(std::string(block_id));
+    SetRanges(*std::move(forward), *block->mutable_origin());
   }
   return block;
 }
 
 void Reader::AddKeptRuns(proto::BlockRecord& block) const {
   if (!block.has_origin()) return;
-  *block.mutable_origin()->mutable_kept_runs() =
-      Get<proto::ForwardRecord>(MakeKey(Table::kForward, block.origin().block_id())).kept_runs();
+  const auto add_ranges = [&](proto::BlockOrigin& origin) {
+    SetRanges(Get<proto::ForwardRecord>(MakeKey(Table::kForward, origin.block_id())), origin);
+  };
+  add_ranges(*block.mutable_origin());
+  std::ranges::for_each(*block.mutable_origin()->mutable_merged(), add_ranges);
 }
 
 proto::StripeDetail Reader::GetStripeDetail(proto::StripeRecord stripe) const {

@@ -5,6 +5,7 @@
 
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
+#include "metadata/holes.h"
 #include "packing/block_origin.h"
 
 namespace stripeline::metadata {
@@ -27,22 +28,28 @@ bool IsBlockReadable(Transaction& state, const proto::BlockRecord& block) {
 }  // namespace
 
 std::optional<proto::BlockRecord> FindReplaceableBlock(Transaction& state,
-                                                       const std::string& original_id) {
-  std::optional<proto::BlockRecord> block = state.FindCurrentBlock(original_id);
-  if (!block || block->deleted() || GetOriginalId(*block) != original_id ||
-      IsBlockReadable(state, *block)) {
-    return std::nullopt;
+                                                       const proto::BlockOrigin& origin) {
+  for (const proto::BlockOrigin& part : ListOrigins(origin)) {
+    std::optional<proto::BlockRecord> block = state.FindCurrentBlock(part.block_id());
+    if (block && !block->deleted() && GetOriginalId(*block) == part.block_id() &&
+        !IsBlockReadable(state, *block) &&
+        !OriginMap::FromBlock(*block).MapFromStored(ListLiveRanges(state, *block)).empty()) {
+      return block;
+    }
   }
-  return block;
+  return std::nullopt;
 }
 
 absl::Status PutProposal(Transaction& state, const proto::VerifiedCopy& file,
-                         const std::string& original_id) {
+                         const proto::BlockOrigin& origin) {
   RETURN_IF_ERROR(CheckId("block_id", file.block_id()));
   RETURN_IF_ERROR(CheckCount("fingerprint", file.fingerprint().size(), kFingerprintBytes));
+  for (const proto::BlockOrigin& part : ListOrigins(origin)) {
+    RETURN_IF_ERROR(CheckId("origin.block_id", part.block_id()));
+  }
   proto::OfferFilesRequest proposal;
   *proposal.add_files() = file;
-  (*proposal.mutable_origins())[0].set_block_id(original_id);
+  (*proposal.mutable_origins())[0] = StripRanges(origin);
   state.Put(MakeKey(Table::kProposal, file.node_id(), file.copy_id()), proposal);
   return absl::OkStatus();
 }
@@ -52,7 +59,7 @@ std::optional<proto::VerifiedCopy> RevalidateProposal(Transaction& state, NodeId
   std::string key = MakeKey(Table::kProposal, node_id, copy_id);
   const auto proposal = state.Find<proto::OfferFilesRequest>(key);
   if (!proposal) return std::nullopt;
-  if (FindReplaceableBlock(state, proposal->origins().at(0).block_id())) return proposal->files(0);
+  if (FindReplaceableBlock(state, proposal->origins().at(0))) return proposal->files(0);
   state.Delete(std::move(key));
   return std::nullopt;
 }

@@ -11,12 +11,12 @@
 
 namespace stripeline::metadata {
 
-// Returns the current block of the original `original_id` if it has live bytes and is unreadable.
+// Returns the current block of an original of `origin` that has live bytes and is unreadable.
 std::optional<proto::BlockRecord> FindReplaceableBlock(Transaction& state,
-                                                       const std::string& original_id);
+                                                       const proto::BlockOrigin& origin);
 
 absl::Status PutProposal(Transaction& state, const proto::VerifiedCopy& file,
-                         const std::string& original_id);
+                         const proto::BlockOrigin& origin);
 
 // Returns the file of a proposal whose block is still replaceable. Erases an obsolete proposal.
 std::optional<proto::VerifiedCopy> RevalidateProposal(Transaction& state, NodeId node_id,

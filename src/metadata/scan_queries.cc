@@ -51,7 +51,7 @@ class ObjectFilter {
     const auto block = state_.FindCurrentBlock(block_id);
     if (block && std::ranges::any_of(block->copies(),
                                      [&](const auto& copy) { return IsCopyReadable(copy); })) {
-      entry->second = MapToOriginal(GetKeptRanges(*block), ListLiveRanges(state_, *block));
+      entry->second = OriginMap::FromBlock(*block).MapFromStored(ListLiveRanges(state_, *block));
     }
     return entry->second;
   }

@@ -6,11 +6,12 @@
 #include <utility>
 
 #include "coding/fingerprint.h"
+#include "metadata/copy_messages.h"
 #include "node/disk_calls.h"
 #include "node/output_stream.h"
 #include "node/source_stream.h"
 #include "node/task_failure.h"
-#include "packing/byte_ranges.h"
+#include "packing/block_origin.h"
 
 namespace stripeline {
 namespace {
@@ -47,14 +48,17 @@ class SegmentWriter {
   PieceDigester digester_;
 };
 
+struct Source {
+  ScannedCopy copy;
+  ByteRanges ranges;
+};
+
 // Reads the source in one sequential pass, since a seek costs more than the holes do.
-Task<absl::StatusOr<proto::CopyReport>> CopyRanges(ScannedCopy source, const ByteRanges& ranges,
-                                                   std::string_view trailer, OutputFile& file) {
+Task<absl::Status> CopyRanges(Source source, SegmentWriter& writer) {
   const Executor executor = co_await asio::this_coro::executor;
-  CO_RETURN_IF_ERROR(co_await file.Open());
-  SegmentWriter writer(executor, file);
+  const ByteRanges& ranges = source.ranges;
   uint64_t segment_offset = ranges.front().begin / kSegmentBytes * kSegmentBytes;
-  SourceStream reader(executor, std::move(source), segment_offset,
+  SourceStream reader(executor, std::move(source.copy), segment_offset,
                       ranges.back().end - segment_offset, kSegmentBytes);
   std::string_view segment;
   for (ByteRange range : ranges) {
@@ -68,6 +72,14 @@ Task<absl::StatusOr<proto::CopyReport>> CopyRanges(ScannedCopy source, const Byt
       range.begin += part.size();
     }
   }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<proto::CopyReport>> FillFile(std::vector<Source> sources,
+                                                 std::string_view trailer, OutputFile& file) {
+  CO_RETURN_IF_ERROR(co_await file.Open());
+  SegmentWriter writer(co_await asio::this_coro::executor, file);
+  for (Source& source : sources) CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(source), writer));
   CO_RETURN_IF_ERROR(co_await writer.Append(trailer));
   CO_ASSIGN_OR_RETURN(proto::CopyReport report, co_await file.Commit());
   if (report.crc32c() == writer.crc32c()) co_return report;
@@ -76,9 +88,9 @@ Task<absl::StatusOr<proto::CopyReport>> CopyRanges(ScannedCopy source, const Byt
 }
 
 // Owns its arguments, so that it can be abandoned.
-Task<absl::StatusOr<proto::CopyReport>> WriteShortenedCopy(ScannedCopy source, ByteRanges ranges,
+Task<absl::StatusOr<proto::CopyReport>> WriteShortenedCopy(std::vector<Source> sources,
                                                            std::string trailer, OutputFile file) {
-  auto report = co_await CopyRanges(std::move(source), ranges, trailer, file);
+  auto report = co_await FillFile(std::move(sources), trailer, file);
   co_await file.Close();
   co_return report;
 }
@@ -87,25 +99,36 @@ Task<absl::StatusOr<proto::CopyReport>> WriteShortenedCopy(ScannedCopy source, B
 
 Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(NodeContext& context,
                                                              proto::ShortenCopyRequest request) {
-  CO_ASSIGN_OR_RETURN(const ByteRanges ranges, DecodeRanges(request.kept_runs()));
-  if (ranges.empty() || ranges.back().end > request.source().length() ||
-      SumLengths(ranges) + request.trailer().size() != request.output().length()) {
+  std::vector<Source> sources;
+  std::vector<std::shared_ptr<Disk>> disks;
+  uint64_t length = request.trailer().size();
+  for (const auto& part : ListShortenedSources(request)) {
+    CO_ASSIGN_OR_RETURN(ByteRanges ranges, DecodeRanges(part.kept_runs()));
+    if (ranges.empty() || ranges.back().end > part.source().length() ||
+        sources.size() == kMaxMergedOriginCount) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "ShortenCopy: kept_runs do not fit source_length=%d, or source_count exceeds %d",
+          part.source().length(), kMaxMergedOriginCount));
+    }
+    length += SumLengths(ranges);
+    CO_ASSIGN_OR_RETURN(ScannedCopy copy, ScannedCopy::Create(context.disks, kIoClass, part.source(),
+                                                              /*needs_digests=*/false));
+    disks.push_back(copy.disk.disk);
+    sources.push_back({.copy = std::move(copy), .ranges = std::move(ranges)});
+  }
+  if (length != request.output().length()) {
     co_return absl::InvalidArgumentError(
-        absl::StrFormat("ShortenCopy: kept_runs do not fit source_length=%d and output_length=%d",
-                        request.source().length(), request.output().length()));
+        absl::StrFormat("ShortenCopy: kept_runs and trailer have length=%d, output_length=%d", length,
+                        request.output().length()));
   }
   proto::ShortenCopyResponse response;
   response.set_incarnation(context.incarnation);
-  CO_ASSIGN_OR_RETURN(ScannedCopy source,
-                      ScannedCopy::Create(context.disks, kIoClass, request.source(),
-                                          /*needs_digests=*/false));
   CO_ASSIGN_OR_RETURN(OutputFile file,
                       OutputFile::Create(context.disks, kIoClass, request.output()));
-  const std::shared_ptr<Disk> source_disk = source.disk.disk;
-  const std::shared_ptr<Disk> output_disk = file.shared_disk();
-  auto work = WriteShortenedCopy(std::move(source), ranges, request.trailer(), std::move(file));
-  auto report = co_await AbandonIfUnavailable(source_disk,
-                                              AbandonIfUnavailable(output_disk, std::move(work)));
+  disks.push_back(file.shared_disk());
+  auto work = WriteShortenedCopy(std::move(sources), request.trailer(), std::move(file));
+  for (const auto& disk : disks) work = AbandonIfUnavailable(disk, std::move(work));
+  auto report = co_await std::move(work);
   if (report.ok()) {
     *response.mutable_report() = *std::move(report);
   } else {

@@ -8,6 +8,7 @@
 #include "node/copy_report.h"
 #include "node/disk_calls.h"
 #include "node/trailer_reader.h"
+#include "packing/block_origin.h"
 
 namespace stripeline {
 namespace {
@@ -36,7 +37,7 @@ class Adoption {
       if (!CheckRead(copy_id, file.status())) continue;
       if (file->origin) {
         origins_[file->copy.copy_id()] = *file->origin;
-        (*offer.mutable_origins())[offer.files_size()].set_block_id(file->origin->block_id());
+        (*offer.mutable_origins())[offer.files_size()] = StripRanges(*file->origin);
       }
       *offer.add_files() = file->copy;
       proto::AdoptFilesResponse::File& entry = result_.files.emplace_back();
@@ -44,7 +45,9 @@ class Adoption {
       entry.set_block_id(file->copy.block_id());
       entry.set_disk_index(disk_index_);
       entry.set_is_version_1(file->is_version_1);
-      if (file->origin) entry.set_origin_block_id(file->origin->block_id());
+      if (file->origin) {
+        for (const auto& part : ListOrigins(*file->origin)) entry.mutable_origin_block_id()->append(part.block_id());
+      }
       if (file->manifest) *entry.mutable_manifest() = *file->manifest;
     }
     if (offer.files().empty()) co_return std::move(result_);

@@ -51,9 +51,14 @@ TEST(ByteRangesTest, MalformedRunsAreRefused) {
 TEST(BlockOriginTest, ARangeWithARemovedByteHasNoOffset) {
   proto::BlockRecord block;
   *block.mutable_origin()->mutable_kept_runs() = EncodeRanges({{10, 20}, {30, 40}});
-  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 32, 8), 12);
-  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 15, 20), std::nullopt);
-  EXPECT_EQ(FindStoredOffset(GetKeptRanges(block), 20, 5), std::nullopt);
+  EXPECT_EQ(OriginMap::FromBlock(block).FindStoredOffset(32, 8), 12);
+  EXPECT_EQ(OriginMap::FromBlock(block).FindStoredOffset(15, 20), std::nullopt);
+  EXPECT_EQ(OriginMap::FromBlock(block).FindStoredOffset(20, 5), std::nullopt);
+  block.mutable_origin()->set_stored_offset(100);
+  const OriginMap map = OriginMap::FromBlock(block);
+  EXPECT_EQ(map.FindStoredOffset(32, 8), 112);
+  EXPECT_EQ(map.MapFromStored({{0, 50}, {90, 1000}}), map.kept);
+  EXPECT_EQ(map.MapFromStored({{112, 120}}), (ByteRanges{{32, 40}}));
 }
 
 TEST(BlockOriginTest, AFooterBelongsToOneBlock) {

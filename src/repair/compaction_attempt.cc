@@ -37,7 +37,31 @@ StoredBlock LocatePiece(const proto::BlockRecord& piece) {
   return {.length = piece.length(), .node = FindLiveCopy(piece)->node_id()};
 }
 
+// Returns the trailer of the block that holds the live bytes of `sources`.
+absl::StatusOr<proto::BlockOrigin> MakeOrigin(std::span<const proto::LiveBlock* const> sources) {
+  proto::BlockOrigin trailer;
+  uint64_t offset = 0;
+  for (const proto::LiveBlock* source : sources) {
+    ASSIGN_OR_RETURN(const ByteRanges live_ranges, DecodeRanges(source->live_runs()));
+    for (proto::BlockOrigin& origin : ListOrigins(source->block())) {
+      const ByteRanges kept = OriginMap::FromOrigin(origin).MapFromStored(live_ranges);
+      if (kept.empty()) continue;
+      *origin.mutable_kept_runs() = EncodeRanges(kept);
+      origin.set_stored_offset(offset);
+      offset += SumLengths(kept);
+      *trailer.add_merged() = std::move(origin);
+    }
+  }
+  return trailer.merged_size() == 1 ? trailer.merged(0) : trailer;
+}
+
 }  // namespace
+
+proto::LookupLiveRangesRequest CompactionInputs::MakeLookup() const {
+  proto::LookupLiveRangesRequest request;
+  for (const SourceIds& ids : blocks) request.mutable_block_ids()->Add(ids.begin(), ids.end());
+  return request;
+}
 
 absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
     const CompactionInputs& inputs, const proto::LookupLiveRangesResponse& blocks,
@@ -46,14 +70,18 @@ absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
   attempt.ids_.stripe_id = GenerateId<StripeId>(generate_id);
   attempt.commit_.set_attempt_id(attempt.ids_.stripe_id.ToBytes());
   attempt.commit_.set_max_pieces_per_rack(context.max_pieces_per_rack);
-  const bool is_stripe = inputs.base_stripe || blocks.blocks_size() == kDataPieceCount;
+  const bool is_stripe = inputs.base_stripe || inputs.blocks.size() == kDataPieceCount;
   for (const proto::LiveBlock& source : blocks.blocks()) {
     const proto::BlockRecord& block = source.block();
     if (source.live_runs().empty() || IsStriped(block) != is_stripe ||
         CountBlockCopies(block, proto::COPY_LIVE) != GetRequiredCopyCount(block)) {
       return absl::FailedPreconditionError("a block changed after it was chosen for compaction");
     }
-    RETURN_IF_ERROR(attempt.AddBlock(source, generate_id));
+  }
+  std::span<const proto::LiveBlock* const> sources(blocks.blocks().data(), blocks.blocks_size());
+  for (const SourceIds& ids : inputs.blocks) {
+    RETURN_IF_ERROR(attempt.AddBlock(sources.first(ids.size()), generate_id));
+    sources = sources.subspan(ids.size());
   }
   if (!is_stripe) return attempt;
   for (OutputBinding& parity : attempt.ids_.parities) {
@@ -68,22 +96,31 @@ absl::StatusOr<CompactionAttempt> CompactionAttempt::Create(
   return attempt;
 }
 
-absl::Status CompactionAttempt::AddBlock(const proto::LiveBlock& source,
+absl::Status CompactionAttempt::AddBlock(std::span<const proto::LiveBlock* const> sources,
                                          const std::function<RawId()>& generate_id) {
-  const proto::BlockRecord& block = source.block();
-  ASSIGN_OR_RETURN(const ByteRanges live_ranges, DecodeRanges(source.live_runs()));
+  const proto::BlockRecord& block = sources.front()->block();
   proto::ShortenedBlock& shortened = *commit_.add_blocks();
   shortened.set_source_block_id(block.block_id());
-  shortened.mutable_origin()->set_block_id(GetOriginalId(block));
-  *shortened.mutable_origin()->mutable_kept_runs() =
-      EncodeRanges(MapToOriginal(GetKeptRanges(block), live_ranges));
+  ASSIGN_OR_RETURN(*shortened.mutable_origin(), MakeOrigin(sources));
 
   proto::ShortenCopyRequest request;
+  *request.mutable_kept_runs() = sources.front()->live_runs();
+  for (const proto::LiveBlock* source : sources.subspan(1)) {
+    const proto::BlockCopy& copy = *FindLiveCopy(source->block());
+    if (copy.node_id() != FindLiveCopy(block)->node_id()) {
+      return absl::FailedPreconditionError("a block moved after it was chosen for a merge");
+    }
+    shortened.add_merged_source_block_ids(source->block().block_id());
+    proto::ShortenCopyRequest::MergedSource& merged = *request.add_merged_sources();
+    *merged.mutable_source() = MakeExpectedCopy(source->block(), copy.copy_id()).source;
+    *merged.mutable_kept_runs() = source->live_runs();
+  }
   proto::OutputCopy& output = *request.mutable_output();
   output.set_block_id(generate_id().ToBytes());
-  *request.mutable_kept_runs() = source.live_runs();
   request.set_trailer(EncodeTrailer(TrailerKind::kOrigin, output.block_id(), shortened.origin()));
-  output.set_length(SumLengths(live_ranges) + request.trailer().size());
+  const proto::BlockOrigin last = ListOrigins(shortened.origin()).back();
+  output.set_length(last.stored_offset() + SumLengths(OriginMap::FromOrigin(last).kept) +
+                    request.trailer().size());
   rewritten_bytes_ += output.length();
   for (const proto::BlockCopy& copy : block.copies()) {
     if (copy.state() != proto::COPY_LIVE) continue;

@@ -3,21 +3,24 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "archival/stripe_attempt.h"
 #include "planning/planner.h"
 #include "proto/meta.pb.h"
 #include "proto/node.pb.h"
-#include "repair/protection_group.h"
+#include "repair/compaction_policy.h"
 
 namespace stripeline {
 
 // One replicated block, ten blocks for a new stripe, or the new blocks of some slots of a stripe.
 struct CompactionInputs {
-  std::vector<std::string> block_ids;
+  std::vector<SourceIds> blocks;
   std::optional<ProtectionGroup> base_stripe;
-  std::vector<uint8_t> piece_indexes;  // With `base_stripe`: parallel to `block_ids`.
+  std::vector<uint8_t> piece_indexes;  // With `base_stripe`: parallel to `blocks`.
+
+  proto::LookupLiveRangesRequest MakeLookup() const;
 };
 
 // One attempt to replace blocks by shortened ones:
@@ -36,7 +39,7 @@ class CompactionAttempt {
     proto::ShortenCopyRequest request;
   };
 
-  // `blocks` are those of `inputs`. Returns FailedPrecondition if one has been deleted or lacks a
+  // `blocks` answers inputs.MakeLookup(). Returns FailedPrecondition if one has been deleted or lacks a
   // copy, or the planner's error.
   static absl::StatusOr<CompactionAttempt> Create(const CompactionInputs& inputs,
                                                   const proto::LookupLiveRangesResponse& blocks,
@@ -57,7 +60,7 @@ class CompactionAttempt {
   proto::CommitCompactionRequest MakeCommit(uint64_t epoch, PlanResult result) const;
 
  private:
-  absl::Status AddBlock(const proto::LiveBlock& source, const std::function<RawId()>& generate_id);
+  absl::Status AddBlock(std::span<const proto::LiveBlock* const> sources, const std::function<RawId()>& generate_id);
   absl::Status PlanNewStripe(const PlanningContext& context,
                              const std::function<RawId()>& generate_id);
   void PlanUpdate(const CompactionInputs& inputs, const Topology& topology);

@@ -33,23 +33,23 @@ class CompactionTest : public MetadataTest {
   }
 
   proto::CommitCompactionRequest ShortenBlock() {
-    return RunAttempt({.block_ids = {packed_.id()}});
+    return RunAttempt({.blocks = {{packed_.id()}}});
   }
 
   // Opens an attempt, plays its nodes and returns its commit.
   proto::CommitCompactionRequest RunAttempt(const CompactionInputs& inputs) {
-    proto::LookupLiveRangesRequest lookup;
-    lookup.mutable_block_ids()->Add(inputs.block_ids.begin(), inputs.block_ids.end());
     CompactionAttempt attempt =
-        CompactionAttempt::Create(inputs, Call(lookup), {.topology = &topology_}, RawId::Generate)
+        CompactionAttempt::Create(inputs, Call(inputs.MakeLookup()), {.topology = &topology_}, RawId::Generate)
             .value();
     Call(attempt.MakeOpenRequest(kEpoch));
     for (const CompactionAttempt::Shortening& shortening : attempt.shortenings()) {
       const proto::ShortenCopyRequest& request = shortening.request;
-      const ByteRanges ranges = DecodeRanges(request.kept_runs()).value();
       std::string payload;
-      for (const ByteRange& range : ranges) {
-        payload += payloads_.at(request.source().block_id()).substr(range.begin, range.length());
+      for (const auto& part : ListShortenedSources(request)) {
+        const ByteRanges ranges = DecodeRanges(part.kept_runs()).value();
+        for (const ByteRange& range : ranges) {
+          payload += payloads_.at(part.source().block_id()).substr(range.begin, range.length());
+        }
       }
       proto::ShortenCopyResponse response;
       response.set_incarnation(1);
@@ -86,7 +86,7 @@ class CompactionTest : public MetadataTest {
     const proto::LookupObjectResponse found = LookUp(key);
     const proto::Extent& extent = found.object().extents(0);
     const auto offset =
-        FindStoredOffset(GetKeptRanges(found.blocks(0)), extent.offset(), extent.length());
+        OriginMap::FromBlock(found.blocks(0)).FindStoredOffset(extent.offset(), extent.length());
     return offset ? payloads_.at(found.blocks(0).block_id()).substr(*offset, extent.length()) : "";
   }
 
@@ -155,6 +155,81 @@ TEST_F(CompactionTest, AShortenedFileReplacesOnlyAnUnreadableBlock) {
   EXPECT_EQ(ReadObject("c"), "third");
 }
 
+// Also a second block on the same nodes, with the objects "w" to "z", of which "w" is deleted.
+class MergeTest : public CompactionTest {
+ protected:
+  MergeTest() {
+    auto request = other_.Append({{"w", "ONE"}, {"x", "TWO"}, {"y", "THREE"}, {"z", "FOUR"}});
+    request.add_sealed_block_ids(other_.id());
+    Call(request);
+    payloads_[other_.id()] = other_.bytes();
+    DeleteObject("w");
+  }
+
+  proto::CommitCompactionRequest MergeBlocks() {
+    return RunAttempt({.blocks = {{packed_.id(), other_.id()}}});
+  }
+
+  std::string FindBlockId(const std::string& key) { return LookUp(key).blocks(0).block_id(); }
+
+  TestPackedBlock other_{OpenObject("unused", {"payload"})};
+};
+
+TEST_F(MergeTest, ObjectsAndDeletesFollowAMergeAndTwoCompactions) {
+  const auto commit = MergeBlocks();
+  DeleteObject("y");
+  ASSERT_EQ(Call(commit).cause(), "");
+  EXPECT_EQ(GetSpace().replicated_block_count(), 1);
+  DeleteObject("a");
+  for (const char* deleted_key : {"c", "d", "x"}) {
+    EXPECT_EQ(ReadObject("z"), "FOUR");
+    DeleteObject(deleted_key);
+    ASSERT_EQ(Call(RunAttempt({.blocks = {{FindBlockId("z")}}})).cause(), "");
+  }
+  EXPECT_EQ(ReadObject("z"), "FOUR");
+  EXPECT_TRUE(LookUp("z").blocks(0).origin().merged().empty());
+  DeleteObject("z");
+  EXPECT_EQ(GetSpace().live_copy_bytes(), 0);
+}
+
+TEST_F(MergeTest, ASourceMayDieDuringTheAttempt) {
+  const auto commit = MergeBlocks();
+  for (const char* key : {"a", "c", "d"}) DeleteObject(key);
+  ASSERT_EQ(Call(commit).cause(), "");
+  EXPECT_EQ(ReadObject("x"), "TWO");
+}
+
+TEST_F(MergeTest, ACommitThatLacksOrMisplacesAnOriginalIsRefused) {
+  auto incomplete = ShortenBlock();
+  incomplete.mutable_blocks(0)->add_merged_source_block_ids(other_.id());
+  EXPECT_THAT(Call(incomplete).cause(), HasSubstr("has live bytes"));
+  auto overlapping = MergeBlocks();
+  overlapping.mutable_blocks(0)->mutable_origin()->mutable_merged(1)->set_stored_offset(1);
+  EXPECT_THAT(Call(overlapping).cause(), HasSubstr("stored_offset"));
+  auto dedicated = MergeBlocks();
+  dedicated.mutable_blocks(0)->add_merged_source_block_ids(PutObject("video").block_id());
+  EXPECT_THAT(Call(dedicated).cause(), HasSubstr("is dedicated"));
+}
+
+TEST_F(MergeTest, AnUnreadableMergedBlockIsReplacedOneOriginalAtATime) {
+  const proto::ShortenedBlock first = ShortenBlock().blocks(0);
+  const proto::ShortenedBlock second = RunAttempt({.blocks = {{other_.id()}}}).blocks(0);
+  const proto::ShortenedBlock merged_file = MergeBlocks().blocks(0);
+  const auto commit = MergeBlocks();
+  ASSERT_EQ(Call(commit).cause(), "");
+  store_.Put(std::string(kDeletesFrozenKey), "freeze");
+  for (const auto& copy : commit.blocks(0).copies()) ReportBadCopy(copy.node_id(), copy.copy_id());
+  EXPECT_EQ(OfferCopy(merged_file, 0), 0);
+  EXPECT_TRUE(state().Contains(MakeKey(Table::kProposal, merged_file.copies(0).node_id(),
+                                       merged_file.copies(0).copy_id())));
+  EXPECT_EQ(OfferCopy(first, 0), 1);
+  EXPECT_EQ(FindBlockId("c"), first.copies(0).block_id());
+  EXPECT_EQ(FindBlockId("x"), commit.blocks(0).copies(0).block_id());
+  EXPECT_EQ(OfferCopy(second, 0), 1);
+  EXPECT_EQ(ReadObject("c") + ReadObject("x"), "thirdTWO");
+  EXPECT_EQ(GetSpace().replicated_block_count(), 2);
+}
+
 // Also a stripe of the objects "0" to "9", of which "3" and "7" are deleted, and a donor with the
 // same nodes and bytes, whose objects are "donor0" to "donor9".
 class StripeUpdateTest : public CompactionTest {
@@ -193,7 +268,7 @@ class StripeUpdateTest : public CompactionTest {
   // Gives the base's slot `piece_index` to the block `source_index` of the stripe `source_id`.
   proto::CommitCompactionRequest FillSlot(uint8_t piece_index, const std::string& source_id,
                                           int source_index) {
-    return RunAttempt({.block_ids = {GetPiece(source_id, source_index).block_id()},
+    return RunAttempt({.blocks = {{GetPiece(source_id, source_index).block_id()}},
                        .base_stripe = ProtectionGroup::FromStripe(
                            state().GetStripeDetail(*state().FindStripe(base_id_))),
                        .piece_indexes = {piece_index}});

@@ -10,6 +10,7 @@
 #include "coding/reed_solomon.h"
 #include "metadata/block_copies.h"
 #include "metadata/compaction_gain.h"
+#include "packing/block_origin.h"
 #include "placement/placement.h"
 #include "planning/stripe_layout.h"
 
@@ -21,6 +22,7 @@ namespace {
 constexpr double kMinLengthRatio = 0.9;
 // Bounds the search for each block of a new stripe.
 constexpr size_t kMaxCandidateCount = 300;
+constexpr double kMaxPaddingOfMerges = 0.02;
 constexpr uint64_t kMaxTrailerBytes = kMiB;
 // No old stripe may be freed before the last new one is committed, so beyond the first new stripe
 // the shortened blocks get half of a node's free space, and the parities the rest.
@@ -30,6 +32,7 @@ struct Member {
   const proto::BlockRecord* block = nullptr;
   uint64_t live_bytes = 0;
   NodeId node = kNoNode;
+  const proto::BlockRecord* merged_block = nullptr;
 };
 
 bool IsOverdue(const CompactionPolicy& policy, int64_t deleted_at_unix_ms, int64_t now_unix_ms) {
@@ -54,7 +57,7 @@ std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& t
   return members;
 }
 
-std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
+std::vector<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
                                 const Topology& topology) {
   std::vector<std::vector<Member>> candidates;
   for (const auto& stripe : stripes) candidates.push_back(ListMembers(stripe, topology));
@@ -62,7 +65,7 @@ std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
   std::ranges::sort(candidates, {}, [](const std::vector<Member>& members) {
     return std::tuple<size_t, const std::string&>(members.size(), members[0].block->stripe_id());
   });
-  std::list<Member> chosen;
+  std::vector<Member> chosen;
   std::map<NodeId, uint64_t> planned_bytes;
   for (const std::vector<Member>& members : candidates) {
     const uint64_t factor = chosen.size() < kDataPieceCount ? 1 : kFreeSpaceFactor;
@@ -75,8 +78,78 @@ std::list<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
     for (const Member& member : members) planned_bytes[member.node] += member.live_bytes;
     chosen.insert(chosen.end(), members.begin(), members.end());
   }
-  chosen.resize(chosen.size() - (chosen.size() % kDataPieceCount));
   return chosen;
+}
+
+using MemberPair = std::pair<size_t, size_t>;
+
+// Returns the indexes of disjoint pairs of `members` that can be merged, the shortest pair first.
+std::vector<MemberPair> ListMerges(const std::vector<Member>& members, uint64_t max_merged_bytes) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index].block->is_packed()) indexes.push_back(index);
+  }
+  const auto get_key = [&](size_t index) {
+    return std::tie(members[index].node, members[index].block->bucket());
+  };
+  std::ranges::sort(indexes, {}, [&](size_t index) {
+    return std::tuple_cat(get_key(index), std::tuple(members[index].live_bytes, index));
+  });
+  const auto sum_bytes = [&](const MemberPair& pair) {
+    return members[pair.first].live_bytes + members[pair.second].live_bytes;
+  };
+  const auto count_origins = [&](size_t index) {
+    return std::max(1, members[index].block->origin().merged_size());
+  };
+  std::vector<MemberPair> merges;
+  for (size_t position = 1; position < indexes.size(); ++position) {
+    const MemberPair pair(indexes[position - 1], indexes[position]);
+    if (get_key(pair.first) == get_key(pair.second) && sum_bytes(pair) <= max_merged_bytes &&
+        count_origins(pair.first) + count_origins(pair.second) <= kMaxMergedOriginCount) {
+      merges.push_back(pair);
+      ++position;
+    }
+  }
+  std::ranges::sort(merges, {}, [&](const MemberPair& pair) { return std::pair(sum_bytes(pair), pair); });
+  return merges;
+}
+
+// Returns the new blocks in descending length. Leaves out the last members that fill no stripe.
+std::vector<Member> ApplyMerges(std::vector<Member> members, std::span<const MemberPair> merges) {
+  for (const auto& [first, second] : merges) {
+    members[first].merged_block = std::exchange(members[second].block, nullptr);
+    members[first].live_bytes += members[second].live_bytes;
+  }
+  std::erase_if(members, [](const Member& member) { return member.block == nullptr; });
+  members.resize(members.size() - (members.size() % kDataPieceCount));
+  std::ranges::sort(members, std::greater(), &Member::live_bytes);
+  return members;
+}
+
+// The length of their stripes' parities, over that of a stripe without padding.
+double EstimatePadding(const std::vector<Member>& members) {
+  double parity_bytes = 0;
+  double bytes = 0;
+  for (size_t index = 0; index < members.size(); ++index) {
+    const auto length = static_cast<double>(members[index].live_bytes);
+    bytes += length;
+    if (index % kDataPieceCount == 0) parity_bytes += kDataPieceCount * length;
+  }
+  return parity_bytes / bytes;
+}
+
+// Merges as many pairs as leave whole stripes and add little padding.
+std::vector<Member> MergeMembers(const std::vector<Member>& members, uint64_t max_merged_bytes) {
+  std::vector<Member> unmerged = ApplyMerges(members, {});
+  if (unmerged.empty()) return unmerged;
+  const std::vector<MemberPair> merges = ListMerges(members, max_merged_bytes);
+  const double max_padding = EstimatePadding(unmerged) + kMaxPaddingOfMerges;
+  for (size_t count = merges.size(); count > 0; --count) {
+    if ((members.size() - count) % kDataPieceCount != 0) continue;
+    std::vector<Member> merged = ApplyMerges(members, std::span(merges).first(count));
+    if (EstimatePadding(merged) <= max_padding) return merged;
+  }
+  return unmerged;
 }
 
 // Lower is better. A stripe of five pairs is cheap to repair: each of its main racks has room for
@@ -91,7 +164,7 @@ int RankRack(const StripeLayout& layout, RackId rack, size_t candidate_count) {
 }
 
 // Removes the longest of `members`, which are in descending length, and nine that suit it.
-std::vector<std::string> TakeGroup(std::list<Member>& members, const Topology& topology,
+NewStripe TakeGroup(std::list<Member>& members, const Topology& topology,
                                    int max_pieces_per_rack) {
   const double min_bytes = kMinLengthRatio * static_cast<double>(members.front().live_bytes);
   const auto is_short = [&](const Member& member) {
@@ -102,7 +175,7 @@ std::vector<std::string> TakeGroup(std::list<Member>& members, const Topology& t
   for (const Member& member : candidates()) {
     if (!is_short(member)) ++candidate_counts[topology.rack_of(member.node)];
   }
-  std::vector<std::string> block_ids;
+  NewStripe blocks;
   std::vector<NodeId> nodes;
   StripeLayout layout(topology);
   const auto rank_member = [&](const Member& member) {
@@ -113,11 +186,12 @@ std::vector<std::string> TakeGroup(std::list<Member>& members, const Topology& t
     return std::tuple(false, needs_move, RankRack(layout, rack, candidate_counts[rack]));
   };
   for (auto member = members.begin(); true;) {
-    block_ids.push_back(member->block->block_id());
+    blocks.push_back({member->block->block_id()});
+    if (member->merged_block != nullptr) blocks.back().push_back(member->merged_block->block_id());
     nodes.push_back(member->node);
     layout.AddPiece(topology.rack_of(member->node));
     members.erase(member);
-    if (block_ids.size() == kDataPieceCount) return block_ids;
+    if (blocks.size() == kDataPieceCount) return blocks;
     const auto range = candidates();
     member = std::ranges::min_element(range, {}, rank_member).base();
   }
@@ -172,13 +246,12 @@ bool CanRegroupConcurrently(std::span<const std::span<const ProtectionGroup>> wi
   });
 }
 
-std::vector<std::vector<std::string>> RegroupBlocks(std::span<const ProtectionGroup> stripes,
-                                                    const Topology& topology,
-                                                    int max_pieces_per_rack) {
-  std::list<Member> members = ChooseMembers(stripes, topology);
-  members.sort(
-      [](const Member& left, const Member& right) { return left.live_bytes > right.live_bytes; });
-  std::vector<std::vector<std::string>> groups;
+std::vector<NewStripe> RegroupBlocks(std::span<const ProtectionGroup> stripes,
+                                     const Topology& topology, int max_pieces_per_rack,
+                                     uint64_t max_merged_bytes) {
+  const std::vector<Member> blocks = MergeMembers(ChooseMembers(stripes, topology), max_merged_bytes);
+  std::list<Member> members(blocks.begin(), blocks.end());
+  std::vector<NewStripe> groups;
   while (!members.empty()) groups.push_back(TakeGroup(members, topology, max_pieces_per_rack));
   return groups;
 }

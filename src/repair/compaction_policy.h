@@ -41,10 +41,14 @@ bool CanShorten(const proto::BlockRecord& block, const Topology& topology);
 bool CanRegroupConcurrently(std::span<const std::span<const ProtectionGroup>> windows,
                             const Topology& topology);
 
-// Returns the block IDs of new stripes, ten each, that empty as many of `stripes` as the nodes have
-// room for, the emptiest first. At most one stripe is left partly moved.
-std::vector<std::vector<std::string>> RegroupBlocks(std::span<const ProtectionGroup> stripes,
-                                                    const Topology& topology,
-                                                    int max_pieces_per_rack);
+// The blocks whose live bytes form one new block. Several are merged, and are on one node.
+using SourceIds = std::vector<std::string>;
+using NewStripe = std::vector<SourceIds>;  // Ten.
+
+// Returns new stripes that empty as many of `stripes` as the nodes have room for, the emptiest
+// first. At most one stripe is left partly moved. Merges blocks up to `max_merged_bytes`.
+std::vector<NewStripe> RegroupBlocks(std::span<const ProtectionGroup> stripes,
+                                     const Topology& topology, int max_pieces_per_rack,
+                                     uint64_t max_merged_bytes);
 
 }  // namespace stripeline

@@ -35,7 +35,29 @@ TEST(CompactionPolicyTest, WindowsOverlapOnlyIfEveryNodeHasRoomForAllOfThem) {
   EXPECT_TRUE(CanRegroupConcurrently(windows, topology));
   topology.SetNodeState(3, {.free_bytes = 3 * kMiB});
   EXPECT_FALSE(CanRegroupConcurrently(windows, topology));
-  EXPECT_EQ(RegroupBlocks(first, topology, /*max_pieces_per_rack=*/4).size(), 1);
+  EXPECT_EQ(RegroupBlocks(first, topology, /*max_pieces_per_rack=*/4, /*max_merged_bytes=*/0).size(), 1);
+}
+
+TEST(CompactionPolicyTest, MergesOnlyPackedBlocksOfOneNodeAndBucketThatFit) {
+  const Topology topology =
+      *BuildTopology({{.count = 8, .nodes_per_rack = 2, .node_rate = 1e8, .uplink_rate = 1e7}});
+  std::array stripes = {MakeStripe("first"), MakeStripe("second")};
+  const auto count_stripes = [&](uint64_t max_merged_bytes) {
+    return RegroupBlocks(stripes, topology, /*max_pieces_per_rack=*/4, max_merged_bytes).size();
+  };
+  EXPECT_EQ(count_stripes(2 * kMiB), 2);
+  for (ProtectionGroup& stripe : stripes) {
+    for (proto::BlockRecord& block : stripe.blocks) {
+      block.set_is_packed(true);
+      block.set_block_id(absl::StrCat("node", block.piece_index()));
+    }
+  }
+  EXPECT_EQ(count_stripes((2 * kMiB) - 1), 2);
+  const std::vector<NewStripe> merged = RegroupBlocks(stripes, topology, 4, 2 * kMiB);
+  ASSERT_EQ(merged.size(), 1);
+  for (const SourceIds& ids : merged.front()) EXPECT_EQ(ids, SourceIds(2, ids.front()));
+  stripes[0].blocks[3].set_bucket("other");
+  EXPECT_EQ(count_stripes(2 * kMiB), 2);
 }
 
 }  // namespace

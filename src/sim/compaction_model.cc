@@ -77,7 +77,8 @@ void CompactionModel::CompactPage(std::span<const SampledStripeId> ids,
   std::erase_if(stripes, [&](const ProtectionGroup& group) {
     return !policy_.IsDue(*group.stripe, cluster_.GetUnixMilliseconds());
   });
-  for (const auto& group : RegroupBlocks(stripes, topology, context.max_pieces_per_rack)) {
+  // Merges change the number of stripes, but neither footprint nor traffic.
+  for (const NewStripe& group : RegroupBlocks(stripes, topology, context.max_pieces_per_rack, /*max_merged_bytes=*/0)) {
     CompactGroup(group, context);
   }
   cluster_.UpdateNodeStates();
@@ -117,11 +118,11 @@ void CompactionModel::UpdateStripe(const SlotReuse& update) {
                  TrafficClass::kCompaction);
 }
 
-void CompactionModel::CompactGroup(std::span<const std::string> block_ids,
+void CompactionModel::CompactGroup(const NewStripe& sources,
                                    const PlanningContext& context) {
   StripeBlocks blocks;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    const SampledPiece& piece = cluster_.GetPiece(SampledBlockId::FromBytes(block_ids[index]));
+    const SampledPiece& piece = cluster_.GetPiece(SampledBlockId::FromBytes(sources[index].front()));
     blocks[index].length = piece.objects.bytes;
     blocks[index].holders[0] = piece.node;
   }
@@ -133,7 +134,7 @@ void CompactionModel::CompactGroup(std::span<const std::string> block_ids,
   if (!plan.ok()) return;
   std::array<LiveObjects, kStripeBlockCount> objects;
   for (size_t index = 0; index < objects.size(); ++index) {
-    objects[index] = cluster_.TakeObjects(SampledBlockId::FromBytes(block_ids[index]));
+    objects[index] = cluster_.TakeObjects(SampledBlockId::FromBytes(sources[index].front()));
     rewritten_bytes_ += cluster_.scale() * objects[index].bytes;
   }
   cluster_.AddStripe(*plan, objects);

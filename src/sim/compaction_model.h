@@ -33,7 +33,7 @@ class CompactionModel {
   std::vector<ProtectionGroup> MakeGroups(std::span<const SampledStripeId> ids) const;
   void CompactPage(std::span<const SampledStripeId> ids, const PlanningContext& context);
   void UpdateStripe(const SlotReuse& update);
-  void CompactGroup(std::span<const std::string> block_ids, const PlanningContext& context);
+  void CompactGroup(const NewStripe& sources, const PlanningContext& context);
 
   CompactionPolicy policy_;
   SampledCluster& cluster_;

@@ -28,7 +28,7 @@ bool IsExtentLost(const World& world, const proto::Extent& extent) {
   const MetaServer& owner = world.GetIdOwner(extent.block_id());
   const auto block = owner.state().FindCurrentBlock(extent.block_id());
   return owner.has_rolled_back() &&
-         (!block || !ContainsExtent(MapToOriginal(GetKeptRanges(*block),
+         (!block || !ContainsExtent(OriginMap::FromBlock(*block).MapFromStored(
                                                   metadata::ListLiveRanges(owner.state(), *block)),
                                     extent));
 }
@@ -61,7 +61,8 @@ void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& bef
       }
     } else if (value && table == Table::kForward) {
       const auto forward = ParseRecord<proto::ForwardRecord>(*value);
-      kept_ranges_[key.substr(1)][forward.block_id()] = DecodeRanges(forward.kept_runs()).value();
+      kept_ranges_[key.substr(1)][forward.block_id()] = {.kept = DecodeRanges(forward.kept_runs()).value(), .stored_offset = forward.stored_offset()};
+      if (forward.stored_offset() > 0) world_.Count("block_merged");
     } else if (value && table == Table::kStripe && !before.Contains(key)) {
       const auto stripe = ParseRecord<proto::StripeRecord>(*value);
       for (const std::string& block_id : stripe.block_ids()) {
@@ -192,7 +193,7 @@ bool LossInvariant::ContainsExtent(const proto::Extent& extent, const Lengths& l
   const auto shortened_blocks = kept_ranges_.find(extent.block_id());
   return shortened_blocks != kept_ranges_.end() &&
          std::ranges::any_of(shortened_blocks->second, [&](const auto& block) {
-           const auto offset = FindStoredOffset(block.second, extent.offset(), extent.length());
+           const auto offset = block.second.FindStoredOffset(extent.offset(), extent.length());
            return offset && GetLength(lengths, block.first) >= *offset + extent.length();
          });
 }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "metadata/reader.h"
-#include "packing/byte_ranges.h"
+#include "packing/block_origin.h"
 #include "tests/simulation/world.h"
 
 namespace stripeline::simulation {
@@ -82,7 +82,7 @@ class LossInvariant {
   World& world_;
   std::map<std::string, Object> objects_;  // By etag.
   // By original block ID, and then by the shortened block's ID.
-  std::map<std::string, std::map<std::string, ByteRanges>> kept_ranges_;
+  std::map<std::string, std::map<std::string, OriginMap>> kept_ranges_;
   std::map<std::string, Lengths> stripe_pieces_;  // By stripe ID.
   std::set<std::string> faulted_block_ids_;
   // These hold copy IDs.

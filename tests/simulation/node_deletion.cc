@@ -6,6 +6,7 @@
 #include "coding/fingerprint.h"
 #include "metadata/copy_digest.h"
 #include "metadata/deletion_rule.h"
+#include "packing/block_origin.h"
 #include "packing/trailer.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/node.h"
@@ -118,7 +119,7 @@ Task<absl::Status> Node::OfferFiles(GroupId group, const proto::AdoptFilesReques
     const Disk::File& file = disk_.files().at(copy_id);
     if (const auto origin = ReadTrailer<proto::BlockOrigin>(TrailerKind::kOrigin, file)) {
       origins[copy_id] = *origin;
-      (*offer.mutable_origins())[offer.files_size()].set_block_id(origin->block_id());
+      (*offer.mutable_origins())[offer.files_size()] = StripRanges(*origin);
     }
     proto::VerifiedCopy& offered = *offer.add_files();
     offered.set_copy_id(copy_id);
@@ -127,7 +128,9 @@ Task<absl::Status> Node::OfferFiles(GroupId group, const proto::AdoptFilesReques
     proto::AdoptFilesResponse::File& entry = *response.add_files();
     entry.set_copy_id(copy_id);
     entry.set_block_id(file.block_id);
-    if (origins.contains(copy_id)) entry.set_origin_block_id(origins[copy_id].block_id());
+    if (origins.contains(copy_id)) {
+      for (const auto& part : ListOrigins(origins[copy_id])) entry.mutable_origin_block_id()->append(part.block_id());
+    }
     if (const auto manifest = ReadTrailer<proto::ParityManifest>(TrailerKind::kParity, file)) {
       *entry.mutable_manifest() = *manifest;
     }

@@ -6,6 +6,7 @@
 #include "coding/checksum.h"
 #include "coding/fingerprint.h"
 #include "coding/reed_solomon.h"
+#include "metadata/copy_messages.h"
 #include "packing/byte_ranges.h"
 #include "tests/simulation/invariants.h"
 #include "tests/simulation/lease_invariants.h"
@@ -280,14 +281,16 @@ Task<absl::StatusOr<proto::ShortenCopyResponse>> Node::ShortenCopy(
     proto::ShortenCopyRequest request) {
   proto::ShortenCopyResponse response;
   response.set_incarnation(incarnation_);
-  const auto source = ReadCopy(request.source().copy_id(), request.source().length());
-  if (!source) {
-    *response.mutable_failure() = MakeBadCopyFailure(request.source().copy_id());
-    co_return response;
-  }
-  CO_ASSIGN_OR_RETURN(const ByteRanges ranges, DecodeRanges(request.kept_runs()));
   std::string payload;
-  for (const ByteRange& range : ranges) payload.append(*source, range.begin, range.length());
+  for (const auto& part : ListShortenedSources(request)) {
+    const auto source = ReadCopy(part.source().copy_id(), part.source().length());
+    if (!source) {
+      *response.mutable_failure() = MakeBadCopyFailure(part.source().copy_id());
+      co_return response;
+    }
+    CO_ASSIGN_OR_RETURN(const ByteRanges ranges, DecodeRanges(part.kept_runs()));
+    for (const ByteRange& range : ranges) payload.append(*source, range.begin, range.length());
+  }
   payload += request.trailer();
   world_.invariants->RecordPayload(request.output().block_id(), payload);
   CO_RETURN_IF_ERROR(co_await StoreCopy(request.output(), payload));

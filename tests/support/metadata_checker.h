@@ -93,26 +93,25 @@ class ConsistencyChecker {
 
   // Every byte of a data block has one owner or counts as deleted.
   void CheckOwnedBytes(const proto::BlockRecord& block) {
-    const auto entry = owned_ranges_.extract(GetOriginalId(block));
-    Expect(entry || others_.allows_unused_bytes, "a block has no owner");
-    ByteRanges owned;
-    for (const auto& [begin, end] :
-         entry ? entry.mapped() : decltype(owned_ranges_)::mapped_type()) {
-      Expect(owned.empty() || begin >= owned.back().end, "a block's byte has two owners");
-      AppendRange(owned, {.begin = begin, .end = end});
+    uint64_t live_bytes = 0;
+    for (const proto::BlockOrigin& origin : ListOrigins(block)) {
+      ByteRanges owned;
+      for (const auto& [begin, end] : owned_ranges_[origin.block_id()]) {
+        Expect(owned.empty() || begin >= owned.back().end, "a block's byte has two owners");
+        AppendRange(owned, {.begin = begin, .end = end});
+      }
+      owned_ranges_.erase(origin.block_id());
+      const auto current = state_.FindCurrentBlock(origin.block_id()).value_or(proto::BlockRecord());
+      Expect(current.block_id() == block.block_id(), "extents are forwarded to another block");
+      const ByteRanges live = OriginMap::FromBlock(current).MapFromStored(ListLiveRanges(state_, block));
+      Expect(others_.allows_unused_bytes ? SumLengths(MapToShortened(live, owned)) == SumLengths(owned) : owned == live,
+             "a block's holes are not its bytes without an owner");
+      live_bytes += SumLengths(live);
+      if (block.has_origin()) ExpectKey(Table::kForward, origin.block_id());
     }
-    const auto current =
-        state_.FindCurrentBlock(GetOriginalId(block)).value_or(proto::BlockRecord());
-    Expect(current.block_id() == block.block_id(), "extents are forwarded to another block");
-    const ByteRanges live = MapToOriginal(GetKeptRanges(current), ListLiveRanges(state_, block));
-    const auto is_live = [&](const ByteRange& range) {
-      return FindStoredOffset(live, range.begin, range.end - range.begin).has_value();
-    };
-    Expect(others_.allows_unused_bytes ? std::ranges::all_of(owned, is_live) : owned == live,
-           "a block's holes are not its bytes without an owner");
-    Expect(SumLengths(live) + block.deleted_bytes() == GetDataLength(block),
+    Expect(live_bytes > 0, "a block has no owner");
+    Expect(live_bytes + block.deleted_bytes() == GetDataLength(block),
            "a block's length is not its owned and its deleted bytes");
-    if (block.has_origin()) ExpectKey(Table::kForward, GetOriginalId(block));
     const std::string prefix = MakeKey(Table::kHoles, block.block_id());
     for (const std::string& key : state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX)) {
       expected_keys_[Table::kHoles].insert(key);

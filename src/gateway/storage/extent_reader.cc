@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "packing/block_origin.h"
-
 namespace stripeline::gateway {
 namespace {
 
@@ -11,7 +9,7 @@ Task<absl::StatusOr<ByteBuffer>> ReadExtentSlice(Backend& backend,
                                                  std::shared_ptr<const ExtentBlock> block,
                                                  uint64_t offset, uint64_t length,
                                                  InFlightLimiter::Permit permit) {
-  while (const auto stored_offset = FindStoredOffset(block->kept_ranges, offset, length)) {
+  while (const auto stored_offset = block->origin_map.FindStoredOffset(offset, length)) {
     auto bytes = co_await ReadSlice(backend, block->location, *stored_offset, length,
                                     std::exchange(permit, nullptr));
     if (!absl::IsNotFound(bytes.status()) || block->location->is_speculative) co_return bytes;
@@ -36,7 +34,7 @@ Task<void> FillSlice(std::shared_ptr<PendingSlice> slice, Task<absl::StatusOr<By
 
 ExtentBlock::ExtentBlock(proto::BlockRecord block, bool is_cached)
     : original_id(GetOriginalId(block)),
-      kept_ranges(GetKeptRanges(block)),
+      origin_map(OriginMap::FromBlock(block)),
       location(std::make_shared<BlockLocation>(
           BlockLocation{.block = std::move(block), .is_cached = is_cached})) {}
 

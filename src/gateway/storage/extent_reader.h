@@ -7,7 +7,7 @@
 #include "gateway/storage/backend.h"
 #include "gateway/storage/slice_reader.h"
 #include "gateway/storage/transfer_window.h"
-#include "packing/byte_ranges.h"
+#include "packing/block_origin.h"
 
 namespace stripeline::gateway {
 
@@ -16,7 +16,7 @@ struct ExtentBlock {
   ExtentBlock(proto::BlockRecord block, bool is_cached);
 
   std::string original_id;
-  ByteRanges kept_ranges;
+  OriginMap origin_map;
   std::shared_ptr<BlockLocation> location;
 };
 

@@ -47,7 +47,7 @@ std::optional<proto::BlockRecord> ForeignBlockCache::FindBlock(const proto::Exte
   lock.unlock();
   proto::BlockRecord block;
   STRIPELINE_CHECK(block.ParseFromString(bytes));
-  if (!FindStoredOffset(GetKeptRanges(block), extent.offset(), extent.length()))
+  if (!OriginMap::FromBlock(block).FindStoredOffset(extent.offset(), extent.length()))
     return std::nullopt;
   return block;
 }

@@ -21,6 +21,7 @@ void SpeculativeRead::Start(const std::optional<RangeSpec>& range_spec) {
   proto::BlockRecord record;
   STRIPELINE_CHECK(record.ParseFromString(hint->block_record));
   auto block = std::make_shared<ExtentBlock>(std::move(record), /*is_cached=*/false);
+  original_id_ = block->original_id;
   location_ = block->location;
   location_->is_speculative = true;
   slice_ = StartExtentRead(backend_, std::move(block), offset_, length_);
@@ -29,7 +30,8 @@ void SpeculativeRead::Start(const std::optional<RangeSpec>& range_spec) {
 std::shared_ptr<PendingSlice> SpeculativeRead::TakeSlice(const proto::BlockRecord& block,
                                                          uint64_t offset, uint64_t length) {
   std::shared_ptr<PendingSlice> slice = std::move(slice_);
-  if (slice == nullptr || block.block_id() != location_->block.block_id() || offset != offset_ ||
+  // A merged block has the same offsets in several originals.
+  if (slice == nullptr || GetOriginalId(block) != original_id_ || block.block_id() != location_->block.block_id() || offset != offset_ ||
       length != length_) {
     return nullptr;
   }

@@ -38,6 +38,7 @@ class SpeculativeRead {
   Backend& backend_;
   const size_t name_hash_;
   std::shared_ptr<BlockLocation> location_;
+  std::string original_id_;
   uint64_t offset_ = 0;
   uint64_t length_ = 0;
   std::shared_ptr<PendingSlice> slice_;
