@@ -15,11 +15,12 @@
 namespace stripeline {
 namespace {
 
-// The blocks of a window of stripes are regrouped together. A larger one gives closer lengths, but
+// The blocks of a window of stripes are regrouped together. A larger one gives closer lengths and
+// more merges, but
 // its old stripes are freed only at its end, so it is only this fraction of all stripes.
-constexpr int64_t kStripesPerWindowStripe = 32;
+constexpr int64_t kStripesPerWindowStripe = 16;
 // A stripe that is regrouped alone stays padded to its longest block.
-constexpr int64_t kMinWindowStripeCount = 4;
+constexpr int64_t kMinWindowStripeCount = 8;
 constexpr int64_t kMaxWindowStripeCount = 500;
 // Windows overlap, so that links do not idle while one waits for its slowest attempt. Together they
 // hold at most one in kStripesPerRunningStripe of all stripes, which bounds the peak footprint.
@@ -153,7 +154,8 @@ bool Compactor::IsClusterUpgraded() const {
 
 uint64_t Compactor::GetMaxMergedBytes() const {
   if (!IsClusterUpgraded()) return 0;
-  const auto stored_bytes = static_cast<uint64_t>(services_.cluster.view().space().object_bytes());
+  const proto::SpaceCounters& space = services_.cluster.view().space();
+  const auto stored_bytes = static_cast<uint64_t>(space.replicated_bytes() + space.archived_bytes());
   return ChooseBlockSizes(stored_bytes / services_.groups.group_count(), services_.options.max_block_size, /*pack_objects=*/true)
       .packed_bytes;
 }

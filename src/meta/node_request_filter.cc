@@ -19,8 +19,8 @@ using google::protobuf::io::CodedInputStream;
 constexpr int kMaxFieldCount = 200'000;
 
 // Adds the fields of one message and of its nested messages to `field_count`, without allocating.
-// Returns false if the message is malformed or `field_count` exceeds kMaxFieldCount.
-// NOLINTNEXTLINE(misc-no-recursion): no request type contains itself.
+// Returns false if the message is malformed or too deep, or `field_count` exceeds kMaxFieldCount.
+// NOLINTNEXTLINE(misc-no-recursion): `input` limits the depth.
 bool CountFields(const Descriptor& type, CodedInputStream& input, int& field_count) {
   while (const uint32_t tag = input.ReadTag()) {
     const WireFormatLite::WireType wire_type = WireFormatLite::GetTagWireType(tag);
@@ -34,7 +34,11 @@ bool CountFields(const Descriptor& type, CodedInputStream& input, int& field_cou
       continue;
     }
     const CodedInputStream::Limit limit = input.ReadLengthAndPushLimit();
-    if (!CountFields(*field->message_type(), input, field_count)) return false;
+    if (!input.IncrementRecursionDepth() ||
+        !CountFields(*field->message_type(), input, field_count)) {
+      return false;
+    }
+    input.DecrementRecursionDepth();
     input.PopLimit(limit);
   }
   return input.ConsumedEntireMessage();

@@ -32,6 +32,18 @@ TEST(NodeRequestFilterTest, RemovesTheKeptRunsOfAnOffer) {
   EXPECT_EQ(FilterBody(request).value(), expected);
 }
 
+TEST(NodeRequestFilterTest, KeepsOnlyTheIdsOfAMergedOriginAndRefusesDeepNesting) {
+  proto::OfferFilesRequest request;
+  (*request.mutable_origins())[0].set_block_id("original");
+  proto::BlockOrigin* part = (*request.mutable_origins())[0].add_merged();
+  part->set_block_id("original");
+  const std::string expected = request.SerializeAsString();
+  part->add_kept_runs(1);
+  EXPECT_EQ(FilterBody(request).value(), expected);
+  for (int depth = 0; depth < 200; ++depth) part = part->add_merged();
+  EXPECT_TRUE(absl::IsInvalidArgument(FilterBody(request).status()));
+}
+
 TEST(NodeRequestFilterTest, RefusesTooManyNestedFields) {
   proto::RegisterNodeRequest request;
   for (int index = 0; index < 100; ++index) {

@@ -18,7 +18,7 @@ namespace stripeline {
 struct CompactionPolicy {
   // A stripe or replicated block is compacted once this fraction of its data bytes is deleted.
   // Slots are reused where that costs no more for each freed byte.
-  double threshold = 0.2;
+  double threshold = 0.15;
   // Bounds how long deleted bytes stay on the disks. Off by default, because one deleted photo then
   // rewrites its whole stripe. Set it if deletion has a legal deadline. See journal/compaction.md.
   std::optional<Duration> max_deleted_age;

@@ -33,6 +33,11 @@ std::span<const proto::BlockRecord> GetDataBlocks(const ProtectionGroup& stripe)
   return std::span(stripe.blocks).first(kDataPieceCount);
 }
 
+// A block that is read so often that it has spares would lose them.
+bool CanMove(const proto::BlockRecord& block, const Topology& topology) {
+  return CountBlockCopies(block, proto::COPY_SPARE) == 0 && CanShorten(block, topology);
+}
+
 // Returns the nodes of the 14 pieces, or none unless the stripe's update could commit. Repair and
 // drains find a stripe by its ID, so it must not need them.
 std::vector<NodeId> ListUpdatableNodes(const ProtectionGroup& stripe, const Topology& topology,
@@ -73,7 +78,7 @@ class SlotMatcher {
     std::vector<Slot*> assigned;
     for (const proto::BlockRecord& block : GetDataBlocks(*donor.stripe)) {
       if (block.deleted() || assigned.size() == partial_limit) continue;
-      if (Slot* slot = CanShorten(block, topology_) ? FindSlot(block) : nullptr) {
+      if (Slot* slot = CanMove(block, topology_) ? FindSlot(block) : nullptr) {
         Assign(*slot, block);
         assigned.push_back(slot);
       } else if (!partial_limit) {
@@ -138,6 +143,7 @@ class SlotMatcher {
 };
 
 // The parities are rewritten anyway, so shortening a block in its own slot adds at most a crossing.
+// That pays off from about half the threshold.
 void AddOwnSparseBlocks(const CompactionPolicy& policy, const Topology& topology,
                         Candidate& recipient) {
   const auto parity_length = static_cast<double>(recipient.stripe->stripe->parity_length());
@@ -148,10 +154,10 @@ void AddOwnSparseBlocks(const CompactionPolicy& policy, const Topology& topology
   std::ranges::sort(blocks, std::greater(), &proto::BlockRecord::deleted_bytes);
   for (const proto::BlockRecord* block : blocks) {
     if (recipient.slots.size() == kMaxReusedSlotCount ||
-        static_cast<double>(block->deleted_bytes()) < policy.threshold * parity_length) {
+        static_cast<double>(block->deleted_bytes()) < policy.threshold / 2 * parity_length) {
       break;
     }
-    if (!CanShorten(*block, topology)) continue;
+    if (!CanMove(*block, topology)) continue;
     recipient.slots.push_back({.piece_index = static_cast<uint8_t>(block->piece_index()),
                                .source_block_id = block->block_id()});
   }
@@ -177,10 +183,13 @@ std::vector<SlotReuse> PlanSlotReuse(std::span<const ProtectionGroup> stripes,
   for (Candidate& candidate : candidates) {
     if (!candidate.nodes.empty()) matcher.AddRecipient(candidate);
   }
-  // The blocks that such a donor keeps are regrouped.
+  // The blocks that such a donor keeps are regrouped. It never becomes a recipient, so blocks cannot
+  // move back and forth. Any other donor is emptied at once.
   const auto is_regrouped = [&](const Candidate& candidate) {
-    return candidate.nodes.empty() &&
-           GetDeletedFraction(*candidate.stripe->stripe) >= policy.threshold;
+    const proto::StripeRecord& stripe = *candidate.stripe->stripe;
+    return GetDeletedFraction(stripe) >= policy.threshold &&
+           (stripe.deleted_block_count() > kMaxReusedSlotCount ||
+            std::ranges::all_of(GetDataBlocks(*candidate.stripe), &proto::BlockRecord::is_packed));
   };
   size_t spare_count = 0;
   for (const Candidate& candidate : candidates) {

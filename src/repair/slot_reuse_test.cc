@@ -80,6 +80,14 @@ TEST_F(SlotReuseTest, AStripeWithFewDeletedBlocksDonatesAllOrNone) {
               testing::AllOf(testing::SizeIs(7), testing::Each(testing::StartsWith("donor"))));
 }
 
+TEST_F(SlotReuseTest, AStripeThatCouldLaterReceiveBlocksDoesNotDonateSome) {
+  policy_.threshold = 0.25;
+  AddStripe("a", {0, 1});
+  ProtectionGroup& sparse = AddStripe("sparse", {9}, /*first_node=*/2);
+  sparse.stripe->set_deleted_bytes(3 * kMiB);
+  EXPECT_THAT(ListAssignments(), IsEmpty());
+}
+
 TEST_F(SlotReuseTest, TheThresholdLengthsAndNodeStatesExcludeSlots) {
   AddStripe("a", {0});
   AddStripe("long", {1, 2, 3, 4, 5, 6, 7, 8, 9}, 2, 2 * kMiB);
@@ -99,7 +107,7 @@ TEST_F(SlotReuseTest, TheThresholdLengthsAndNodeStatesExcludeSlots) {
 TEST_F(SlotReuseTest, AnUpdateAlsoShortensTheStripesOwnSparseBlocks) {
   ProtectionGroup& stripe = AddStripe("a", {0});
   stripe.blocks[5].set_deleted_bytes(kMiB / 3);
-  stripe.blocks[6].set_deleted_bytes(kMiB / 10);
+  stripe.blocks[6].set_deleted_bytes(kMiB / 20);
   AddStripe("donor", {1, 2, 3, 4, 5, 6, 7, 8, 9});
   EXPECT_THAT(ListAssignments(), ElementsAre("donor0>a0", "a5>a5"));
 }

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support import archival
 from support.cluster import wait_until
-from support.compaction import delete_sample
+from support.compaction import count_slot_reuses, delete_sample, wait_for_compaction
 from support.objects import upload_objects, verify_objects
 from support.s3 import delete_objects
 from support.storage import get_space, list_piece_files, list_stripes, run_fsck, wait_until_settled
@@ -43,6 +43,28 @@ def test_space_of_deleted_archived_objects_comes_back(create_cluster) -> None:
     # The deleted block is still pinned: its stripe decodes around four other pieces.
     cluster.stop(*(piece["node"] for piece in stripes[-1]["pieces"][1:5]))
     verify_objects(s3, BUCKET, objects)
+
+
+def test_slots_of_deleted_blocks_are_reused_without_copying_the_others(create_cluster) -> None:
+    cluster = create_cluster(settings=FAST_COMPACTION, pack_objects=False)
+    objects = archival.upload_blocks(cluster, [4 * KIB] * 500, BUCKET)
+    archival.run_job(cluster)
+    stripes = list_stripes(cluster)
+    old_stripe_ids = {piece["file"]: item["id"] for item in stripes for piece in item["pieces"]}
+    deleted_keys = [item["pieces"][index % 10]["key"] for index, item in enumerate(stripes)]
+    delete_objects(cluster.create_s3_client(), BUCKET, deleted_keys)
+    objects = {key: body for key, body in objects.items() if key not in deleted_keys}
+    wait_for_compaction(cluster)
+
+    updated = [item for item in list_stripes(cluster) if item["id"] not in old_stripe_ids.values()]
+    assert len(updated) == count_slot_reuses(cluster) >= 9
+    assert get_space(cluster)["stripe_count"] == len(stripes) - len(updated) // 9
+    for stripe in updated:
+        assert stripe["deleted_bytes"] == 0
+        assert sum(piece["file"] in old_stripe_ids for piece in stripe["pieces"]) == 9
+    assert run_fsck(cluster)["ok"]
+    cluster.stop(*(piece["node"] for piece in updated[0]["pieces"][:4]))
+    verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
 
 def test_blocks_that_cannot_fill_a_stripe_are_replicated(create_cluster) -> None:

@@ -98,6 +98,17 @@ def test_overlapping_windows_replace_the_due_stripes(create_cluster) -> None:
     verify_cluster(cluster, objects)
 
 
+def test_short_blocks_are_merged(create_cluster) -> None:
+    cluster = create_cluster(settings=SETTINGS)
+    objects = archival.upload_blocks(cluster, [4 * KIB] * 1500)
+    archival.run_job(cluster)
+    old_stripe_count = len(list_stripes(cluster))
+    delete_sample(cluster, BUCKET, objects, 0.7)
+    wait_for_compaction(cluster)
+    assert len(list_stripes(cluster)) < 0.8 * old_stripe_count
+    verify_cluster(cluster, objects)
+
+
 def test_a_stalled_download_follows_its_blocks(create_cluster) -> None:
     cluster = create_cluster(settings=SETTINGS + 'max_deleted_age = "1ms"')
     s3 = cluster.create_s3_client()

@@ -11,7 +11,7 @@ import pytest
 
 from support import archival
 from support.cluster import Cluster, wait_until
-from support.compaction import delete_sample, wait_for_compaction
+from support.compaction import count_slot_reuses, delete_sample, wait_for_compaction
 from support.monitoring import wait_for_node_state
 from support.objects import verify_objects
 from support.restore import restore_metadata
@@ -127,12 +127,15 @@ def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
         verify_objects(cluster.create_s3_client(), name, expected)
 
 
-@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "large", "damaged"])
+@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "reused", "large", "damaged"])
 def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, history: str) -> None:
     cluster = create_cluster(pack_objects=history == "compacted", settings=SETTINGS)
     sizes = {"compacted": [3000] * 1500, "large": [5_000_001, 4_194_304, 70_000] * 10}
     sizes["damaged"] = [4096 * 3] * 200  # The manifest then has a chunk of its own.
+    sizes["reused"] = [4096] * 500
     objects = archival.upload_blocks(cluster, sizes.get(history, range(1, 40_000, 200)))
+    if history == "reused":
+        archival.run_job(cluster)
     if history == "compacted":
         archival.run_job(cluster)
         objects |= archival.upload_blocks(cluster, [3000] * 305, prefix="replicated-")
@@ -143,6 +146,9 @@ def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, histor
     deleted_keys: set[str] = set()
     for _ in range(2 if history == "compacted" else 0):
         deleted_keys.update(delete_sample(cluster, BUCKET, objects, 0.3))
+        wait_for_compaction(cluster)
+    while history == "reused" and count_slot_reuses(cluster) < 5:
+        deleted_keys.update(delete_sample(cluster, BUCKET, objects, 0.1))
         wait_for_compaction(cluster)
     if history == "repaired":
         # Every parity is written again by repair, which must give it a manifest too.

@@ -41,6 +41,7 @@ EXPECTED_EVENTS = [
     "ShortenCopyRequest",
     "RetireStripeRequest",
     "piece_shared_with_new_stripe",
+    "block_merged",
     "bit_flip",
     "fault_rollback",
 ]
@@ -55,6 +56,7 @@ EXPECTED_ROLLBACK_EVENTS = [
     "file_adopted",
     "block_rebuilt_by_fsck",
     "piece_shared_with_new_stripe",
+    "block_merged",
     "upload_expired",
     "fsck_stale_check",
     "fsck_unfreeze_refused",

@@ -19,6 +19,11 @@ def get_rewritten_bytes(cluster: Cluster) -> float:
     return get_metric(cluster, get_leader(cluster), "compaction_rewritten_bytes_total")
 
 
+def count_slot_reuses(cluster: Cluster) -> float:
+    series = 'repair_steps_total{result="done",step="reuse_slots"}'
+    return get_metric(cluster, get_leader(cluster), series)
+
+
 def delete_sample(
     cluster: Cluster, bucket: str, objects: dict[str, bytes], fraction: float
 ) -> dict[str, bytes]:
