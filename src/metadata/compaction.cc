@@ -104,6 +104,14 @@ absl::StatusOr<Blocks> PrepareProtectedStripe(Transaction& state, const proto::S
   return pieces;
 }
 
+// Stores `block` in place of its sources. Its record in the new stripe, `piece`, was made earlier.
+void ReplaceSources(Transaction& state, const proto::ShortenedBlock& entry, proto::BlockRecord& block,
+                    proto::BlockRecord& piece) {
+  ReplaceBlocks(state, LoadSources(state, entry), block);
+  if (block.has_origin()) *piece.mutable_origin() = block.origin();
+  if (block.has_unconfirmed_tail()) *piece.mutable_unconfirmed_tail() = block.unconfirmed_tail();
+}
+
 absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequest& request,
                            Blocks& blocks) {
   proto::StripeCommit commit;
@@ -112,7 +120,7 @@ absl::Status PublishStripe(Transaction& state, const proto::CommitCompactionRequ
   ASSIGN_OR_RETURN(Blocks pieces,
                    PrepareProtectedStripe(state, commit, blocks, request.max_pieces_per_rack()));
   for (int index = 0; index < kDataPieceCount; ++index) {
-    ReplaceBlocks(state, LoadSources(state, request.blocks(index)), blocks[index]);
+    ReplaceSources(state, request.blocks(index), blocks[index], pieces[index]);
   }
   StoreStripe(state, commit, blocks, pieces);
   return absl::OkStatus();
@@ -174,7 +182,7 @@ absl::Status PublishUpdate(Transaction& state, const proto::CommitCompactionRequ
                                                          request.max_pieces_per_rack()));
   for (int index = 0; index < request.blocks_size(); ++index) {
     const proto::ShortenedBlock& entry = request.blocks(index);
-    ReplaceBlocks(state, LoadSources(state, entry), data_blocks[entry.piece_index()]);
+    ReplaceSources(state, entry, data_blocks[entry.piece_index()], pieces[entry.piece_index()]);
   }
   const Blocks old_pieces = ListRetiringPieces(state, *base);
   for (int index = 0; index < kStripePieceCount; ++index) {
