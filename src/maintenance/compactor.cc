@@ -20,7 +20,7 @@ namespace {
 // its old stripes are freed only at its end, so it is only this fraction of all stripes.
 constexpr int64_t kStripesPerWindowStripe = 16;
 // A stripe that is regrouped alone stays padded to its longest block.
-constexpr int64_t kMinWindowStripeCount = 8;
+constexpr int64_t kMinWindowStripeCount = 4;
 constexpr int64_t kMaxWindowStripeCount = 500;
 // Windows overlap, so that links do not idle while one waits for its slowest attempt. Together they
 // hold at most one in kStripesPerRunningStripe of all stripes, which bounds the peak footprint.
