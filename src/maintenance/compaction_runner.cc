@@ -43,7 +43,8 @@ Task<size_t> CompactionRunner::RunAttempts(std::vector<CompactionInputs> attempt
       const char* step = inputs.base_stripe ? "reuse_slots" : "shorten";
       metrics_.steps.Add({{"step", step}, {"result", status.ok() ? "done" : "failed"}}).Increment();
       spdlog::info("compaction step={} block_count={} first_block_id={}: {}", step,
-                   inputs.blocks.size(), EncodeHex(inputs.blocks.front().front()), status.ToString());
+                   inputs.blocks.size(), EncodeHex(inputs.blocks.front().front()),
+                   status.ToString());
     }
   };
   std::vector<Task<void>> workers(GetConcurrency());
@@ -105,7 +106,8 @@ Task<absl::StatusOr<PlanResult>> CompactionRunner::RunPlan(const Plan& plan,
 Task<absl::Status> CompactionRunner::ShortenCopy(CompactionAttempt& attempt,
                                                  const CompactionAttempt::Shortening& shortening) {
   proto::VerifyCopiesRequest scan;
-  for (const auto& part : ListShortenedSources(shortening.request)) *scan.add_copies() = part.source();
+  for (const auto& part : ListShortenedSources(shortening.request))
+    *scan.add_copies() = part.source();
   const ControlOptions options{.expected_response_bytes = kReportBytes,
                                .timeout = kShorteningTimeoutFactor * GetVerifyTimeout(scan)};
   CO_ASSIGN_OR_RETURN(const auto response,
@@ -113,8 +115,8 @@ Task<absl::Status> CompactionRunner::ShortenCopy(CompactionAttempt& attempt,
                           shortening.node, shortening.request, options));
   const std::string& bad_copy_id = response.failure().bad_copy_id();
   if (std::ranges::count(scan.copies(), bad_copy_id, &proto::SourceCopy::copy_id) > 0) {
-    CO_RETURN_IF_ERROR(co_await ReportBadCopy(meta_, shortening.node, bad_copy_id,
-                                              response.failure().message()));
+    CO_RETURN_IF_ERROR(
+        co_await ReportBadCopy(meta_, shortening.node, bad_copy_id, response.failure().message()));
   }
   if (response.has_failure()) co_return absl::UnavailableError(response.failure().message());
   attempt.AddShortenedCopy(shortening, response);

@@ -114,8 +114,7 @@ Task<absl::Status> Compactor::CompactStripePages(proto::CompactionFilter filter)
 
 Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& records) {
   const auto is_recipient = std::bind_front(&CompactionPolicy::ShouldReuseSlots, &policy());
-  if (!IsClusterUpgraded() ||
-      std::ranges::none_of(records, is_recipient)) {
+  if (!IsClusterUpgraded() || std::ranges::none_of(records, is_recipient)) {
     co_return absl::OkStatus();
   }
   std::vector<std::string> stripe_ids;
@@ -155,8 +154,10 @@ bool Compactor::IsClusterUpgraded() const {
 uint64_t Compactor::GetMaxMergedBytes() const {
   if (!IsClusterUpgraded()) return 0;
   const proto::SpaceCounters& space = services_.cluster.view().space();
-  const auto stored_bytes = static_cast<uint64_t>(space.replicated_bytes() + space.archived_bytes());
-  return ChooseBlockSizes(stored_bytes / services_.groups.group_count(), services_.options.max_block_size, /*pack_objects=*/true)
+  const auto stored_bytes =
+      static_cast<uint64_t>(space.replicated_bytes() + space.archived_bytes());
+  return ChooseBlockSizes(stored_bytes / services_.groups.group_count(),
+                          services_.options.max_block_size, /*pack_objects=*/true)
       .packed_bytes;
 }
 
@@ -224,8 +225,8 @@ bool Compactor::CanStartWindow(const Window& window) {
 Task<absl::Status> Compactor::CompactWindow(Window& window, size_t max_leftover_count) {
   while (true) {
     std::vector<CompactionInputs> attempts;
-    for (NewStripe& blocks : RegroupBlocks(window, topology(), services_.options.max_pieces_per_rack,
-                                           GetMaxMergedBytes())) {
+    for (NewStripe& blocks : RegroupBlocks(
+             window, topology(), services_.options.max_pieces_per_rack, GetMaxMergedBytes())) {
       attempts.push_back({.blocks = std::move(blocks)});
     }
     const size_t committed_count =

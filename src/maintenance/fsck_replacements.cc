@@ -115,7 +115,8 @@ std::vector<Candidate> RankCandidates(const FsckContext& context,
   return candidates;
 }
 
-proto::OfferFilesRequest MakeOffer(const proto::VerifiedCopy& copy, const proto::BlockOrigin& origin) {
+proto::OfferFilesRequest MakeOffer(const proto::VerifiedCopy& copy,
+                                   const proto::BlockOrigin& origin) {
   proto::OfferFilesRequest request;
   request.set_node_id(copy.node_id());
   request.set_incarnation(copy.incarnation());
@@ -128,8 +129,9 @@ proto::OfferFilesRequest MakeOffer(const proto::VerifiedCopy& copy, const proto:
 // fingerprint changes nothing.
 Task<absl::StatusOr<bool>> IsNeeded(FsckContext& context, ProposedFile file) {
   file.copy.clear_fingerprint();
-  CO_ASSIGN_OR_RETURN(const auto response, co_await context.GetOwner(file.copy.copy_id())
-                                               .Call(MakeOffer(file.copy, file.origin)));
+  CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await context.GetOwner(file.copy.copy_id()).Call(MakeOffer(file.copy, file.origin)));
   co_return !response.needed_files().empty();
 }
 
@@ -171,8 +173,9 @@ Task<absl::StatusOr<uint64_t>> OfferCandidate(FsckContext& context, const Candid
     if (file.is_merged) {
       CO_ASSIGN_OR_RETURN(file, co_await ExtractPart(context, *proposed, part_id));
     }
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context.GetOwner(file.copy.copy_id())
-                                                 .Call(MakeOffer(file.copy, file.origin)));
+    CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await context.GetOwner(file.copy.copy_id()).Call(MakeOffer(file.copy, file.origin)));
     adopted_count += response.adopted_count();
     context.report.adopted_copy_count += response.adopted_count();
   }
@@ -230,13 +233,15 @@ Task<absl::StatusOr<std::optional<proto::BlockOrigin>>> ReadOriginTrailer(std::s
   if (!size || *size > footer_offset) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const std::string bytes, co_await read_range(footer_offset - *size, *size));
   proto::BlockOrigin origin;
-  if (!origin.ParseFromString(bytes) || origin.merged_size() > kMaxMergedOriginCount) co_return std::nullopt;
+  if (!origin.ParseFromString(bytes) || origin.merged_size() > kMaxMergedOriginCount)
+    co_return std::nullopt;
   co_return origin;
 }
 
 bool HoldsLiveBytes(const proto::BlockOrigin& origin, const proto::LiveBlock& source) {
-  const ByteRanges live_ranges = OriginMap::FromBlock(source.block())
-                                     .MapFromStored(DecodeRanges(source.live_runs()).value_or(ByteRanges()));
+  const ByteRanges live_ranges =
+      OriginMap::FromBlock(source.block())
+          .MapFromStored(DecodeRanges(source.live_runs()).value_or(ByteRanges()));
   return !OriginMap::FromOrigin(origin).MapToStored(live_ranges).empty();
 }
 
@@ -258,7 +263,8 @@ Task<absl::StatusOr<std::vector<std::string>>> CollectProposals(
     CO_RETURN_IF_ERROR(origin.status());
     if (!*origin) continue;
     for (proto::BlockOrigin& part : ListOrigins(**origin)) {
-      ProposedFile file{.copy = copy, .origin = std::move(part), .is_merged = !(*origin)->merged().empty()};
+      ProposedFile file{
+          .copy = copy, .origin = std::move(part), .is_merged = !(*origin)->merged().empty()};
       if (file.is_merged) {
         CO_ASSIGN_OR_RETURN(const bool is_needed, co_await IsNeeded(context, file));
         if (!is_needed) continue;

@@ -84,7 +84,8 @@ std::optional<proto::BlockRecord> MakeReplacement(Transaction& state,
     unverified.set_length(file.length());
     return unverified;
   }
-  absl::StatusOr<proto::BlockRecord> block = MakeShortenedBlock(state, std::span(&source, 1), origin, file);
+  absl::StatusOr<proto::BlockRecord> block =
+      MakeShortenedBlock(state, std::span(&source, 1), origin, file);
   if (!block.ok() || block->deleted()) return std::nullopt;
   return *std::move(block);
 }

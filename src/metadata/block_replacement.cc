@@ -28,9 +28,9 @@ ByteRanges ListOriginalLiveRanges(const proto::BlockRecord& source, const ByteRa
 }
 
 struct Succession {
-  ByteRanges live_ranges;               // Of the shortened block.
-  std::set<std::string> original_ids;   // Those with live bytes in it.
-  std::vector<bool> lacks_live_bytes;   // By source, of these originals.
+  ByteRanges live_ranges;              // Of the shortened block.
+  std::set<std::string> original_ids;  // Those with live bytes in it.
+  std::vector<bool> lacks_live_bytes;  // By source, of these originals.
 };
 
 Succession MapLiveRanges(const Reader& state, std::span<const proto::BlockRecord> sources,

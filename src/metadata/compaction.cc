@@ -105,8 +105,8 @@ absl::StatusOr<Blocks> PrepareProtectedStripe(Transaction& state, const proto::S
 }
 
 // Stores `block` in place of its sources. Its record in the new stripe, `piece`, was made earlier.
-void ReplaceSources(Transaction& state, const proto::ShortenedBlock& entry, proto::BlockRecord& block,
-                    proto::BlockRecord& piece) {
+void ReplaceSources(Transaction& state, const proto::ShortenedBlock& entry,
+                    proto::BlockRecord& block, proto::BlockRecord& piece) {
   ReplaceBlocks(state, LoadSources(state, entry), block);
   if (block.has_origin()) *piece.mutable_origin() = block.origin();
   if (block.has_unconfirmed_tail()) *piece.mutable_unconfirmed_tail() = block.unconfirmed_tail();
@@ -209,8 +209,7 @@ absl::Status PublishCompaction(Transaction& state, const proto::CommitCompaction
     for (const std::string& id : ListSourceIds(entry)) are_distinct &= ids.insert(id).second;
   }
   const bool is_update = !request.base_stripe_id().empty();
-  if (!are_distinct ||
-      (!is_update && blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
+  if (!are_distinct || (!is_update && blocks.size() != 1 && blocks.size() != kDataPieceCount)) {
     return absl::InvalidArgumentError(
         absl::StrCat("expected 1 or 10 distinct blocks: block_count=", blocks.size()));
   }

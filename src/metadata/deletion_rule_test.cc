@@ -76,7 +76,8 @@ class DeleteConditionTest : public MetadataTest {
     file.set_length(kept_bytes + origin.ByteSizeLong() + kTrailerFooterBytes);
     const proto::BlockRecord source = state().GetBlock(block.id());
     Transaction transaction(store_, environment_, MakeId());
-    proto::BlockRecord shortened = MakeShortenedBlock(transaction, std::span(&source, 1), origin, file).value();
+    proto::BlockRecord shortened =
+        MakeShortenedBlock(transaction, std::span(&source, 1), origin, file).value();
     ReplaceBlocks(transaction, {source}, shortened);
     transaction.Finish();
     return shortened;

@@ -116,8 +116,8 @@ class Reader {
   std::optional<proto::BlockRecord> FindBlock(std::string_view block_id) const {
     return Find<proto::BlockRecord>(MakeKey(Table::kBlock, block_id));
   }
-  // Returns the block that holds the extents which name `block_id`, with its kept_runs. Only the own
-  // ID of a merged block gives those of all its originals.
+  // Returns the block that holds the extents which name `block_id`, with its kept_runs. Only the
+  // own ID of a merged block gives those of all its originals.
   std::optional<proto::BlockRecord> FindCurrentBlock(std::string_view block_id) const;
   void AddKeptRuns(proto::BlockRecord& block) const;
   proto::BlockRecord GetBlock(std::string_view block_id) const {

@@ -111,15 +111,16 @@ Task<absl::StatusOr<proto::ShortenCopyResponse>> ShortenCopy(NodeContext& contex
           part.source().length(), kMaxMergedOriginCount));
     }
     length += SumLengths(ranges);
-    CO_ASSIGN_OR_RETURN(ScannedCopy copy, ScannedCopy::Create(context.disks, kIoClass, part.source(),
-                                                              /*needs_digests=*/false));
+    CO_ASSIGN_OR_RETURN(ScannedCopy copy,
+                        ScannedCopy::Create(context.disks, kIoClass, part.source(),
+                                            /*needs_digests=*/false));
     disks.push_back(copy.disk.disk);
     sources.push_back({.copy = std::move(copy), .ranges = std::move(ranges)});
   }
   if (length != request.output().length()) {
     co_return absl::InvalidArgumentError(
-        absl::StrFormat("ShortenCopy: kept_runs and trailer have length=%d, output_length=%d", length,
-                        request.output().length()));
+        absl::StrFormat("ShortenCopy: kept_runs and trailer have length=%d, output_length=%d",
+                        length, request.output().length()));
   }
   proto::ShortenCopyResponse response;
   response.set_incarnation(context.incarnation);

@@ -46,7 +46,8 @@ class Adoption {
       entry.set_disk_index(disk_index_);
       entry.set_is_version_1(file->is_version_1);
       if (file->origin) {
-        for (const auto& part : ListOrigins(*file->origin)) entry.mutable_origin_block_id()->append(part.block_id());
+        for (const auto& part : ListOrigins(*file->origin))
+          entry.mutable_origin_block_id()->append(part.block_id());
       }
       if (file->manifest) *entry.mutable_manifest() = *file->manifest;
     }

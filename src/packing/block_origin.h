@@ -5,7 +5,8 @@
 // those ranges and then a trailer that repeats the record. See packing/trailer.h.
 //
 // A *merged* block holds ranges of several originals, one after the other. Its trailer has only
-// `merged`. Its record has their IDs there, and otherwise describes the original that a lookup named.
+// `merged`. Its record has their IDs there, and otherwise describes the original that a lookup
+// named.
 
 #include <cstdint>
 #include <optional>

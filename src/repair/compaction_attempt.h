@@ -39,8 +39,8 @@ class CompactionAttempt {
     proto::ShortenCopyRequest request;
   };
 
-  // `blocks` answers inputs.MakeLookup(). Returns FailedPrecondition if one has been deleted or lacks a
-  // copy, or the planner's error.
+  // `blocks` answers inputs.MakeLookup(). Returns FailedPrecondition if one has been deleted or
+  // lacks a copy, or the planner's error.
   static absl::StatusOr<CompactionAttempt> Create(const CompactionInputs& inputs,
                                                   const proto::LookupLiveRangesResponse& blocks,
                                                   const PlanningContext& context,
@@ -60,7 +60,8 @@ class CompactionAttempt {
   proto::CommitCompactionRequest MakeCommit(uint64_t epoch, PlanResult result) const;
 
  private:
-  absl::Status AddBlock(std::span<const proto::LiveBlock* const> sources, const std::function<RawId()>& generate_id);
+  absl::Status AddBlock(std::span<const proto::LiveBlock* const> sources,
+                        const std::function<RawId()>& generate_id);
   absl::Status PlanNewStripe(const PlanningContext& context,
                              const std::function<RawId()>& generate_id);
   void PlanUpdate(const CompactionInputs& inputs, const Topology& topology);

@@ -32,15 +32,13 @@ class CompactionTest : public MetadataTest {
     DeleteObject("b");
   }
 
-  proto::CommitCompactionRequest ShortenBlock() {
-    return RunAttempt({.blocks = {{packed_.id()}}});
-  }
+  proto::CommitCompactionRequest ShortenBlock() { return RunAttempt({.blocks = {{packed_.id()}}}); }
 
   // Opens an attempt, plays its nodes and returns its commit.
   proto::CommitCompactionRequest RunAttempt(const CompactionInputs& inputs) {
-    CompactionAttempt attempt =
-        CompactionAttempt::Create(inputs, Call(inputs.MakeLookup()), {.topology = &topology_}, RawId::Generate)
-            .value();
+    CompactionAttempt attempt = CompactionAttempt::Create(inputs, Call(inputs.MakeLookup()),
+                                                          {.topology = &topology_}, RawId::Generate)
+                                    .value();
     Call(attempt.MakeOpenRequest(kEpoch));
     for (const CompactionAttempt::Shortening& shortening : attempt.shortenings()) {
       const proto::ShortenCopyRequest& request = shortening.request;
@@ -220,8 +218,8 @@ TEST_F(MergeTest, AnUnreadableMergedBlockIsReplacedOneOriginalAtATime) {
   store_.Put(std::string(kDeletesFrozenKey), "freeze");
   for (const auto& copy : commit.blocks(0).copies()) ReportBadCopy(copy.node_id(), copy.copy_id());
   EXPECT_EQ(OfferCopy(merged_file, 0), 0);
-  EXPECT_TRUE(state().Contains(MakeKey(Table::kProposal, merged_file.copies(0).node_id(),
-                                       merged_file.copies(0).copy_id())));
+  EXPECT_TRUE(state().Contains(
+      MakeKey(Table::kProposal, merged_file.copies(0).node_id(), merged_file.copies(0).copy_id())));
   EXPECT_EQ(OfferCopy(first, 0), 1);
   EXPECT_EQ(FindBlockId("c"), first.copies(0).block_id());
   EXPECT_EQ(FindBlockId("x"), commit.blocks(0).copies(0).block_id());

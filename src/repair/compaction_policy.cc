@@ -58,7 +58,7 @@ std::vector<Member> ListMembers(const ProtectionGroup& stripe, const Topology& t
 }
 
 std::vector<Member> ChooseMembers(std::span<const ProtectionGroup> stripes,
-                                const Topology& topology) {
+                                  const Topology& topology) {
   std::vector<std::vector<Member>> candidates;
   for (const auto& stripe : stripes) candidates.push_back(ListMembers(stripe, topology));
   std::erase_if(candidates, [](const auto& members) { return members.empty(); });
@@ -110,7 +110,8 @@ std::vector<MemberPair> ListMerges(const std::vector<Member>& members, uint64_t 
       ++position;
     }
   }
-  std::ranges::sort(merges, {}, [&](const MemberPair& pair) { return std::pair(sum_bytes(pair), pair); });
+  std::ranges::sort(merges, {},
+                    [&](const MemberPair& pair) { return std::pair(sum_bytes(pair), pair); });
   return merges;
 }
 
@@ -164,8 +165,7 @@ int RankRack(const StripeLayout& layout, RackId rack, size_t candidate_count) {
 }
 
 // Removes the longest of `members`, which are in descending length, and nine that suit it.
-NewStripe TakeGroup(std::list<Member>& members, const Topology& topology,
-                                   int max_pieces_per_rack) {
+NewStripe TakeGroup(std::list<Member>& members, const Topology& topology, int max_pieces_per_rack) {
   const double min_bytes = kMinLengthRatio * static_cast<double>(members.front().live_bytes);
   const auto is_short = [&](const Member& member) {
     return static_cast<double>(member.live_bytes) < min_bytes;
@@ -249,7 +249,8 @@ bool CanRegroupConcurrently(std::span<const std::span<const ProtectionGroup>> wi
 std::vector<NewStripe> RegroupBlocks(std::span<const ProtectionGroup> stripes,
                                      const Topology& topology, int max_pieces_per_rack,
                                      uint64_t max_merged_bytes) {
-  const std::vector<Member> blocks = MergeMembers(ChooseMembers(stripes, topology), max_merged_bytes);
+  const std::vector<Member> blocks =
+      MergeMembers(ChooseMembers(stripes, topology), max_merged_bytes);
   std::list<Member> members(blocks.begin(), blocks.end());
   std::vector<NewStripe> groups;
   while (!members.empty()) groups.push_back(TakeGroup(members, topology, max_pieces_per_rack));

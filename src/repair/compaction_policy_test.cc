@@ -35,7 +35,8 @@ TEST(CompactionPolicyTest, WindowsOverlapOnlyIfEveryNodeHasRoomForAllOfThem) {
   EXPECT_TRUE(CanRegroupConcurrently(windows, topology));
   topology.SetNodeState(3, {.free_bytes = 3 * kMiB});
   EXPECT_FALSE(CanRegroupConcurrently(windows, topology));
-  EXPECT_EQ(RegroupBlocks(first, topology, /*max_pieces_per_rack=*/4, /*max_merged_bytes=*/0).size(), 1);
+  EXPECT_EQ(
+      RegroupBlocks(first, topology, /*max_pieces_per_rack=*/4, /*max_merged_bytes=*/0).size(), 1);
 }
 
 TEST(CompactionPolicyTest, MergesOnlyPackedBlocksOfOneNodeAndBucketThatFit) {

@@ -183,8 +183,8 @@ std::vector<SlotReuse> PlanSlotReuse(std::span<const ProtectionGroup> stripes,
   for (Candidate& candidate : candidates) {
     if (!candidate.nodes.empty()) matcher.AddRecipient(candidate);
   }
-  // The blocks that such a donor keeps are regrouped. It never becomes a recipient, so blocks cannot
-  // move back and forth. Any other donor is emptied at once.
+  // The blocks that such a donor keeps are regrouped. It never becomes a recipient, so blocks
+  // cannot move back and forth. Any other donor is emptied at once.
   const auto is_regrouped = [&](const Candidate& candidate) {
     const proto::StripeRecord& stripe = *candidate.stripe->stripe;
     return GetDeletedFraction(stripe) >= policy.threshold &&

@@ -78,7 +78,8 @@ void CompactionModel::CompactPage(std::span<const SampledStripeId> ids,
     return !policy_.IsDue(*group.stripe, cluster_.GetUnixMilliseconds());
   });
   // Merges change the number of stripes, but neither footprint nor traffic.
-  for (const NewStripe& group : RegroupBlocks(stripes, topology, context.max_pieces_per_rack, /*max_merged_bytes=*/0)) {
+  for (const NewStripe& group :
+       RegroupBlocks(stripes, topology, context.max_pieces_per_rack, /*max_merged_bytes=*/0)) {
     CompactGroup(group, context);
   }
   cluster_.UpdateNodeStates();
@@ -118,11 +119,11 @@ void CompactionModel::UpdateStripe(const SlotReuse& update) {
                  TrafficClass::kCompaction);
 }
 
-void CompactionModel::CompactGroup(const NewStripe& sources,
-                                   const PlanningContext& context) {
+void CompactionModel::CompactGroup(const NewStripe& sources, const PlanningContext& context) {
   StripeBlocks blocks;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    const SampledPiece& piece = cluster_.GetPiece(SampledBlockId::FromBytes(sources[index].front()));
+    const SampledPiece& piece =
+        cluster_.GetPiece(SampledBlockId::FromBytes(sources[index].front()));
     blocks[index].length = piece.objects.bytes;
     blocks[index].holders[0] = piece.node;
   }

@@ -127,7 +127,9 @@ def test_packed_blocks_that_were_open_or_shortened_in_the_backup(
         verify_objects(cluster.create_s3_client(), name, expected)
 
 
-@pytest.mark.parametrize("history", ["archived", "repaired", "compacted", "reused", "large", "damaged"])
+@pytest.mark.parametrize(
+    "history", ["archived", "repaired", "compacted", "reused", "large", "damaged"]
+)
 def test_two_nodes_die_before_the_restore(create_cluster, tmp_path: Path, history: str) -> None:
     cluster = create_cluster(pack_objects=history == "compacted", settings=SETTINGS)
     sizes = {"compacted": [3000] * 1500, "large": [5_000_001, 4_194_304, 70_000] * 10}

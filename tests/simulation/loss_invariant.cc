@@ -29,7 +29,7 @@ bool IsExtentLost(const World& world, const proto::Extent& extent) {
   const auto block = owner.state().FindCurrentBlock(extent.block_id());
   return owner.has_rolled_back() &&
          (!block || !ContainsExtent(OriginMap::FromBlock(*block).MapFromStored(
-                                                  metadata::ListLiveRanges(owner.state(), *block)),
+                                        metadata::ListLiveRanges(owner.state(), *block)),
                                     extent));
 }
 
@@ -61,7 +61,9 @@ void LossInvariant::RecordTransaction(GroupId group, const metadata::Reader& bef
       }
     } else if (value && table == Table::kForward) {
       const auto forward = ParseRecord<proto::ForwardRecord>(*value);
-      kept_ranges_[key.substr(1)][forward.block_id()] = {.kept = DecodeRanges(forward.kept_runs()).value(), .stored_offset = forward.stored_offset()};
+      kept_ranges_[key.substr(1)][forward.block_id()] = {
+          .kept = DecodeRanges(forward.kept_runs()).value(),
+          .stored_offset = forward.stored_offset()};
       if (forward.stored_offset() > 0) world_.Count("block_merged");
     } else if (value && table == Table::kStripe && !before.Contains(key)) {
       const auto stripe = ParseRecord<proto::StripeRecord>(*value);

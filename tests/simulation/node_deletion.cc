@@ -129,7 +129,8 @@ Task<absl::Status> Node::OfferFiles(GroupId group, const proto::AdoptFilesReques
     entry.set_copy_id(copy_id);
     entry.set_block_id(file.block_id);
     if (origins.contains(copy_id)) {
-      for (const auto& part : ListOrigins(origins[copy_id])) entry.mutable_origin_block_id()->append(part.block_id());
+      for (const auto& part : ListOrigins(origins[copy_id]))
+        entry.mutable_origin_block_id()->append(part.block_id());
     }
     if (const auto manifest = ReadTrailer<proto::ParityManifest>(TrailerKind::kParity, file)) {
       *entry.mutable_manifest() = *manifest;

@@ -101,10 +101,14 @@ class ConsistencyChecker {
         AppendRange(owned, {.begin = begin, .end = end});
       }
       owned_ranges_.erase(origin.block_id());
-      const auto current = state_.FindCurrentBlock(origin.block_id()).value_or(proto::BlockRecord());
+      const auto current =
+          state_.FindCurrentBlock(origin.block_id()).value_or(proto::BlockRecord());
       Expect(current.block_id() == block.block_id(), "extents are forwarded to another block");
-      const ByteRanges live = OriginMap::FromBlock(current).MapFromStored(ListLiveRanges(state_, block));
-      Expect(others_.allows_unused_bytes ? SumLengths(MapToShortened(live, owned)) == SumLengths(owned) : owned == live,
+      const ByteRanges live =
+          OriginMap::FromBlock(current).MapFromStored(ListLiveRanges(state_, block));
+      Expect(others_.allows_unused_bytes
+                 ? SumLengths(MapToShortened(live, owned)) == SumLengths(owned)
+                 : owned == live,
              "a block's holes are not its bytes without an owner");
       live_bytes += SumLengths(live);
       if (block.has_origin()) ExpectKey(Table::kForward, origin.block_id());

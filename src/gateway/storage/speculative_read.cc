@@ -31,8 +31,8 @@ std::shared_ptr<PendingSlice> SpeculativeRead::TakeSlice(const proto::BlockRecor
                                                          uint64_t offset, uint64_t length) {
   std::shared_ptr<PendingSlice> slice = std::move(slice_);
   // A merged block has the same offsets in several originals.
-  if (slice == nullptr || GetOriginalId(block) != original_id_ || block.block_id() != location_->block.block_id() || offset != offset_ ||
-      length != length_) {
+  if (slice == nullptr || GetOriginalId(block) != original_id_ ||
+      block.block_id() != location_->block.block_id() || offset != offset_ || length != length_) {
     return nullptr;
   }
   if (slice->finished.is_set()) return slice->bytes.ok() ? slice : nullptr;
