@@ -76,5 +76,5 @@ A file that compaction wrote since the backup is kept until `fsck` lets it repla
 | The file is confirmed by | It replaces the block |
 |---|---|
 | An identical file on another node | Always |
-| The parity manifests on two nodes | Unless a checked disk has a file of the block, or of ten pieces of its stripe, even a corrupt one |
-| Nothing | As above, if also every node is checked or has had `drain --no-wait`, and no other such file differs. Otherwise it is an `unconfirmed_file`. |
+| The parity manifests on two nodes | Unless a checked disk has a listed copy of the block, or of ten pieces of its stripe, even a corrupt one |
+| Nothing | As above, counting unlisted files too, if also every node is checked or has had `drain --no-wait`, and no other such file differs. Otherwise it is an `unconfirmed_file`. |

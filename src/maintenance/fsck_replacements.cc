@@ -42,8 +42,13 @@ Task<absl::StatusOr<std::string>> ReadFileRange(FsckContext& context, FileLocati
 
 // Returns a usable file of `block`, intact or not, that a checked disk has not proved to be absent.
 Task<std::optional<FileLocation>> FindRemainingFile(FsckContext& context,
-                                                    const proto::BlockRecord& block) {
-  std::vector<FileLocation> files = context.forgotten_stripes.ListFiles(block.block_id());
+                                                    const proto::BlockRecord& block,
+                                                    BlockEvidence evidence) {
+  // An unlisted file that the block has not adopted is corrupt, and repair salvages only listed
+  // ones.
+  std::vector<FileLocation> files;
+  if (evidence == BlockEvidence::kSingleNode)
+    files = context.forgotten_stripes.ListFiles(block.block_id());
   for (const proto::BlockCopy& copy : block.copies()) files.push_back(GetLocation(copy));
   for (const FileLocation& file : files) {
     if (file.is_tombstoned || !IsDiskChecked(context, file.node, file.disk_index)) continue;
@@ -55,8 +60,9 @@ Task<std::optional<FileLocation>> FindRemainingFile(FsckContext& context,
 
 // Corrupt files may still hold every byte between them.
 Task<absl::StatusOr<Refusal>> FindRemainingData(FsckContext& context,
-                                                const proto::BlockRecord& source) {
-  if (const auto file = co_await FindRemainingFile(context, source)) {
+                                                const proto::BlockRecord& source,
+                                                BlockEvidence evidence) {
+  if (const auto file = co_await FindRemainingFile(context, source, evidence)) {
     co_return "the block still has a file on " + FormatFile(context, *file);
   }
   if (source.stripe_id().empty()) co_return std::nullopt;
@@ -66,7 +72,7 @@ Task<absl::StatusOr<Refusal>> FindRemainingData(FsckContext& context,
   if (groups.empty()) co_return std::nullopt;
   int absent_count = 0;
   for (const proto::BlockRecord& piece : groups.front().blocks) {
-    if (co_await FindRemainingFile(context, piece)) continue;
+    if (co_await FindRemainingFile(context, piece, evidence)) continue;
     if (++absent_count > kParityPieceCount) co_return std::nullopt;
   }
   co_return "the block's stripe still has ten files";
@@ -284,7 +290,7 @@ Task<absl::StatusOr<Refusal>> FindReplacementRefusal(FsckContext& context,
     if (context.unchecked_storage) co_return context.unchecked_storage;
     if (Refusal refusal = FindUncheckedHolder(context, source)) co_return refusal;
   }
-  co_return co_await FindRemainingData(context, source);
+  co_return co_await FindRemainingData(context, source, evidence);
 }
 
 Task<void> AdoptProposedFiles(FsckContext& context, BlockEvidence min_evidence) {
