@@ -66,7 +66,7 @@ void PrintDone(const char* verb, const Tally& tally) {
 
 void PrintException(const char* description, const Tally& tally) {
   if (tally.object_count == 0) return;
-  absl::PrintF("%d keys %s:\n", tally.object_count, description);
+  absl::PrintF("%s: %d\n", description, tally.object_count);
   PrintKeys(tally);
 }
 
@@ -112,11 +112,11 @@ Task<absl::Status> Undelete(ClientContext& context, const RetentionFlags& flags)
   } else {
     PrintDone(flags.is_dry_run ? "Would undelete" : "Undeleted", tallies[kDone]);
     if (flags.is_dry_run) PrintKeys(tallies[kDone]);
-    PrintException("also lost an earlier object in that time, to which --replace goes back",
+    PrintException("Keys that also lost an earlier object in that time, to which --replace goes back",
                    tallies[kDoneWithOlder]);
-    PrintException("were skipped because they have a newer object, which --replace replaces",
+    PrintException("Keys skipped because they have a newer object, which --replace replaces",
                    tallies[kKeyExists]);
-    PrintException("were skipped because a lifecycle rule is due for them", tallies[kDueByRule]);
+    PrintException("Keys skipped because a lifecycle rule is due for them", tallies[kDueByRule]);
   }
   CO_RETURN_IF_ERROR(status);
   if (tallies[kDueByRule].object_count == 0) co_return absl::OkStatus();

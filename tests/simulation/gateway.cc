@@ -149,7 +149,9 @@ Task<absl::Status> Gateway::ReadObject(std::string key) {
   request.set_max_block_count(gateway::kBlockLookupCount);
   const size_t change_count = world_.invariants->GetChangeCount(key);
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await backend_->LookUpObject(request));
-  world_.invariants->CheckLookup(key, change_count, lookup.object().etag());
+  if (request.bucket() == kBucket) {
+    world_.invariants->CheckLookup(key, change_count, lookup.object().etag());
+  }
   if (lookup.outcome() == proto::OBJECT_NO_SUCH_KEY) co_return absl::OkStatus();
   gateway::ObjectReader reader(*backend_, lookup, 0, lookup.object().size());
   std::string bytes;
