@@ -12,6 +12,7 @@
 
 #include "cli/cluster_files.h"
 #include "cli/command.h"
+#include "cli/upgrade_check.h"
 #include "client/access_keys.h"
 #include "client/history_witnesses.h"
 #include "gateway/s3/target.h"
@@ -75,6 +76,8 @@ Task<absl::Status> CreateKey(ClientContext& context, const KeyFlags& flags) {
     key.add_buckets(bucket);
   }
   MetaClient meta(context.executor, context.tls, context.config);
+  if (key.permissions() != 0)
+    CO_RETURN_IF_ERROR(co_await CheckClusterIsUpgraded(context, meta, "--allow"));
   CO_RETURN_IF_ERROR(co_await PutKey(meta, key));
   if (context.is_json) {
     nlohmann::json result = ConvertToJson(key);

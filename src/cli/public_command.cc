@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "cli/upgrade_check.h"
 #include "client/meta_client.h"
 #include "metadata/public_access.h"
 #include "net/async.h"
@@ -48,6 +49,7 @@ Task<absl::Status> ListPublicBuckets(ClientContext& context) {
 
 Task<absl::Status> BlockPublicAccess(ClientContext& context, std::string bucket) {
   MetaClient meta(context.executor, context.tls, context.config);
+  CO_RETURN_IF_ERROR(co_await CheckClusterIsUpgraded(context, meta, "`public block`"));
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await meta.Call(metadata::MakeFullBlockRequest(bucket)));
   if (response.outcome() != proto::OBJECT_OK)

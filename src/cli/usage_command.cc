@@ -9,6 +9,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/upgrade_check.h"
 #include "client/meta_groups.h"
 #include "metadata/bucket_usage.h"
 
@@ -92,12 +93,9 @@ void PrintAsTable(const Usage& usage) {
 
 Task<absl::Status> ShowUsage(ClientContext& context, std::string bucket) {
   MetaGroups meta(context.executor, context.tls, context.config);
-  const absl::StatusOr<Usage> usage = co_await FetchUsage(meta, bucket);
-  if (absl::IsUnimplemented(usage.status())) {
-    co_return absl::FailedPreconditionError("`usage` needs this version in every process");
-  }
-  CO_RETURN_IF_ERROR(usage.status());
-  (context.is_json ? PrintAsJson : PrintAsTable)(*usage);
+  CO_RETURN_IF_ERROR(co_await CheckClusterIsUpgraded(context, meta.root(), "`usage`"));
+  CO_ASSIGN_OR_RETURN(const Usage usage, co_await FetchUsage(meta, bucket));
+  (context.is_json ? PrintAsJson : PrintAsTable)(usage);
   co_return absl::OkStatus();
 }
 

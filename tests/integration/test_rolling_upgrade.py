@@ -9,6 +9,7 @@ from support.archival import get_share, run_job
 from support.audit.client import BLOCK_SIZE, BUCKET, KEYS, Client, History, create_gateway_client
 from support.audit.load import repeat_in_background, send_for_each_key
 from support.cluster import Cluster, wait_until
+from support.delivery import send_unsigned
 from support.monitoring import wait_for_writer
 from support.old_release import run_old_binary
 from support.s3 import expect_error
@@ -59,6 +60,7 @@ def check_access_features_wait(cluster: Cluster, s3: Any) -> None:
         s3.put_object(Bucket=BUCKET, Key="public", ACL="public-read")
     with expect_error("NotImplemented"):
         s3.put_object_acl(Bucket=BUCKET, Key="public", ACL="private")
+    assert send_unsigned(cluster, f"/{BUCKET}/public").status_code == 403
 
 
 def check_old_processes_are_refused(cluster: Cluster) -> None:
@@ -93,6 +95,7 @@ def test_cluster_serves_throughout(create_cluster: Callable[..., Cluster]) -> No
     gateways["gateway0"].create_bucket(Bucket=BUCKET)
     send_for_each_key(client, client.put_object)
     run_old_binary(cluster, "archive", "run", "--older-than", "0s")
+    check_access_features_wait(cluster, gateways["gateway0"])
 
     with repeat_in_background(create_load(list(gateways.values()), "metas")):
         for meta in cluster.list_processes("meta"):

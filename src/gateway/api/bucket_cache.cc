@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/version.h"
 #include "metadata/bucket_settings.h"
 
 namespace stripeline::gateway {
@@ -26,28 +27,32 @@ Task<absl::StatusOr<BucketCache::Values>> ListBucketsByName(MetaClient& meta,
   co_return buckets;
 }
 
-Task<absl::StatusOr<BucketCache::Values>> QueryBuckets(MetaClient& meta,
-                                                       BucketCache::Values previous,
-                                                       Duration timeout) {
+Task<absl::StatusOr<BucketCache::Values>> PollBuckets(MetaClient& meta,
+                                                      BucketCache::Values previous,
+                                                      Duration timeout) {
   proto::PollBucketsRequest request;
   for (const auto& [name, bucket] : previous) {
     proto::BucketRecord& known = *request.add_buckets();
     known.set_name(name);
     if (bucket) known.set_settings_id(bucket->record.settings_id());
   }
-  auto response = co_await meta.Call(std::move(request), timeout);
-  if (absl::IsUnimplemented(response.status())) {
-    co_return co_await ListBucketsByName(meta, std::move(previous), timeout);
-  }
-  CO_RETURN_IF_ERROR(response.status());
+  CO_ASSIGN_OR_RETURN(auto response, co_await meta.Call(std::move(request), timeout));
   BucketCache::Values values;
-  for (proto::BucketRecord& record : *response->mutable_buckets()) {
+  for (proto::BucketRecord& record : *response.mutable_buckets()) {
     const BucketCache::Pointer& known = previous[record.name()];
     BucketCache::Pointer& value = values[record.name()];
     const bool is_unchanged = known && known->record.settings_id() == record.settings_id();
     value = is_unchanged ? known : std::make_shared<const CachedBucket>(std::move(record));
   }
   co_return values;
+}
+
+Task<absl::StatusOr<BucketCache::Values>> QueryBuckets(const ClusterViewWatcher* cluster,
+                                                       MetaClient& meta,
+                                                       BucketCache::Values previous,
+                                                       Duration timeout) {
+  const bool is_upgraded = cluster->view().cluster().format_version() > kPreviousProtocolVersion;
+  return (is_upgraded ? PollBuckets : ListBucketsByName)(meta, std::move(previous), timeout);
 }
 
 }  // namespace
@@ -59,6 +64,7 @@ CachedBucket::CachedBucket(proto::BucketRecord bucket)
       lifecycle(metadata::GetBucketSetting<proto::LifecycleConfiguration>(record)) {}
 
 BucketCache::BucketCache(SharedResources& shared)
-    : PollingCache(shared, QueryBuckets, kBucketsPerQuery) {}
+    : PollingCache(shared, std::bind_front(QueryBuckets, &shared.cluster.watcher()),
+                   kBucketsPerQuery) {}
 
 }  // namespace stripeline::gateway
