@@ -78,8 +78,9 @@ void PrintAsTable(const Usage& usage) {
                  absl::StrCat(absl::StrFormat(" %13s", absl::StrCat(cells))...));
   };
   const auto print_usage = [&](absl::string_view name, const proto::BucketUsage& row) {
-    print_row(name, row.object_count(), (row.object_bytes()), row.read_request_count(),
-              row.write_request_count(), (row.egress_bytes()), (row.ingress_bytes()));
+    print_row(name, row.object_count(), FormatByteSize(row.object_bytes()),
+              row.read_request_count(), row.write_request_count(),
+              FormatByteSize(row.egress_bytes()), FormatByteSize(row.ingress_bytes()));
   };
   print_row("Bucket", "Objects", "Size", "Reads", "Writes", "Egress", "Ingress");
   for (const auto& [name, bucket] : usage.buckets) print_usage(name, bucket);

@@ -320,7 +320,8 @@ def test_usage_adds_up_groups_and_gateways(cluster: Cluster, s3, bucket: str) ->
         "ingress_bytes": 1057 + 2 * MIB,
     }
     wait_until(lambda: get_usage(cluster, bucket) == expected, f"the usage {expected}")
-    assert bucket in cluster.run("usage").stdout
+    row = cluster.run("usage", "--bucket", bucket).stdout.splitlines()[1]
+    assert row.split() == f"{bucket} 2 2.0 MiB 3 6 1010 B 2.0 MiB".split()
 
     def sum_metric(role: str, name: str) -> float:
         series = f'{name}{{bucket="{bucket}"}}'
