@@ -112,8 +112,9 @@ Task<absl::Status> Undelete(ClientContext& context, const RetentionFlags& flags)
   } else {
     PrintDone(flags.is_dry_run ? "Would undelete" : "Undeleted", tallies[kDone]);
     if (flags.is_dry_run) PrintKeys(tallies[kDone]);
-    PrintException("Keys that also lost an earlier object in that time, to which --replace goes back",
-                   tallies[kDoneWithOlder]);
+    PrintException(
+        "Keys that also lost an earlier object in that time, to which --replace goes back",
+        tallies[kDoneWithOlder]);
     PrintException("Keys skipped because they have a newer object, which --replace replaces",
                    tallies[kKeyExists]);
     PrintException("Keys skipped because a lifecycle rule is due for them", tallies[kDueByRule]);

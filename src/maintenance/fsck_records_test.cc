@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "maintenance/fsck.h"
-#include "metadata/bucket_settings.h"
 #include "metadata/block_copies.h"
+#include "metadata/bucket_settings.h"
 #include "metadata/metadata_test_support.h"
 #include "metadata/packed_block_test_support.h"
 

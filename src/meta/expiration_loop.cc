@@ -47,9 +47,10 @@ Task<void> RunExpirationLoop(ExpirationHooks hooks) {
   ExpirationLog log;
   TimePoint reported_until = Clock::now();
   while (true) {
-    if (!hooks.is_writer()) reported_until = Clock::now();
     bool has_more = false;
-    if (hooks.may_run()) {
+    if (!hooks.is_writer() || !hooks.has_clock()) {
+      reported_until = Clock::now();
+    } else if (hooks.may_run()) {
       proto::ExpireRecordsRequest request;
       request.set_elapsed_ms(ToMilliseconds(Clock::now() - reported_until));
       // Also if the step fails: it may have taken effect.

@@ -335,12 +335,12 @@ Task<void> MetaService::ExpireRecordsForever() {
     co_return co_await RunTransaction(request);
   };
   return RunExpirationLoop({.is_writer = [this] { return UpdateWriterState(); },
-                            .may_run =
+                            .has_clock =
                                 [this] {
-                                  return MayRemoveRecords() &&
-                                         metadata::HasExpirationClock(
-                                             metadata::Reader(*store_.GetLocalSnapshot()));
+                                  return metadata::HasExpirationClock(
+                                      metadata::Reader(*store_.GetLocalSnapshot()));
                                 },
+                            .may_run = [this] { return MayRemoveRecords(); },
                             .run_step = run_step});
 }
 

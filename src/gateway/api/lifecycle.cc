@@ -28,9 +28,9 @@ Task<void> DescribeExpiration(Call& call, uint64_t size, int64_t age_origin_unix
   const std::optional<DueRule> due =
       FindExpiration(call.bucket->lifecycle, call.target.key, size, age_origin_unix_ms);
   if (!due) co_return;
-  call.expiration = absl::StrFormat(
-      R"(expiry-date="%s", rule-id="%s")", FormatHttpDate(absl::FromUnixMillis(due->due_unix_ms)),
-      EncodeRuleId(due->rule->id()));
+  call.expiration = absl::StrFormat(R"(expiry-date="%s", rule-id="%s")",
+                                    FormatHttpDate(absl::FromUnixMillis(due->due_unix_ms)),
+                                    EncodeRuleId(due->rule->id()));
 }
 
 }  // namespace stripeline::gateway

@@ -49,8 +49,9 @@ TEST(LifecycleDocumentTest, RulesAreReturnedAsTheyWereSent) {
 TEST(LifecycleDocumentTest, RuleThatCannotBeHonoredInFullIsRefused) {
   const std::string tag = "<Tag><Key>k</Key><Value>v</Value></Tag>";
   for (const std::string& rule :
-       {MakeRule("<Filter>" + tag + "</Filter>", kExpiration),
-        MakeRule("<Filter><And><Prefix>a</Prefix>" + tag + tag + "</And></Filter>", kExpiration),
+       {MakeRule(absl::StrCat("<Filter>", tag, "</Filter>"), kExpiration),
+        MakeRule(absl::StrCat("<Filter><And><Prefix>a</Prefix>", tag, tag, "</And></Filter>"),
+                 kExpiration),
         MakeRule(kEverything, MakeTransition("GLACIER")),
         MakeRule(kEverything, MakeTransition("STANDARD_IA") + MakeTransition("GLACIER")),
         MakeRule(kSizeFilter, MakeTransition("STANDARD_IA")),
