@@ -67,6 +67,11 @@ def measure_fill(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, A
         "mean_fill": round(statistics.mean(lengths) / MIB, 3),
         "stripe_count": space["stripe_count"],
         "replicated_block_count": space["replicated_block_count"],
+        "archived_footprint": round(
+            (space["archived_bytes"] + space["parity_bytes"] - 1.4 * preload_bytes)
+            / (space["archived_bytes"] - preload_bytes),
+            3,
+        ),
         "job_s": round(job["elapsed_s"], 1),
         "footprint": round((space["live_copy_bytes"] - 1.4 * preload_bytes) / photo_bytes, 3),
     }

@@ -187,6 +187,55 @@ TEST_F(AppendsTest, ASelectionByPrefixKnowsTheKeysOfAPackedBlock) {
   EXPECT_TRUE(page.blocks(0).has_prefix());
 }
 
+TEST_F(AppendsTest, ASharedBlockIsSelectedByEachOfItsBuckets) {
+  proto::CreateBucketRequest creation;
+  creation.set_bucket("media2");
+  Call(creation);
+  TestPackedBlock block = OpenBlock();
+  proto::CommitAppendsRequest commit =
+      block.Append({{"logs/1", "a"}, {"audio/1", "b"}, {"video/1", "c"}});
+  commit.mutable_appends(0)->clear_bucket();
+  commit.mutable_writes(0)->set_bucket("media2");
+  Call(commit);
+  const auto select = [&](const std::string& bucket, const std::string& prefix) {
+    proto::SelectColdBlocksRequest request;
+    request.set_bucket(bucket);
+    request.set_prefix(prefix);
+    const proto::SelectColdBlocksResponse page = Call(request);
+    if (page.blocks().empty()) return "no";
+    return prefix.empty() || page.blocks(0).has_prefix() ? "yes" : "undecided";
+  };
+  EXPECT_STREQ(select("media", ""), "yes");
+  EXPECT_STREQ(select("media", "logs/"), "undecided");
+  EXPECT_STREQ(select("media2", "log"), "yes");
+  EXPECT_STREQ(select("media2", "logs/2"), "undecided");
+  EXPECT_STREQ(select("media2", "audio/"), "no");
+  EXPECT_STREQ(select("medi", ""), "no");
+  EXPECT_STREQ(select("media3", ""), "no");
+}
+
+TEST_F(AppendsTest, AnInfrequentAccessBlockIsInTheBacklogFromItsSealUntilItsDeletion) {
+  TestPackedBlock hot_block = OpenBlock();
+  Call(hot_block.Append({{"hot", "hot"}}));
+  TestPackedBlock block = OpenBlock();
+  proto::CommitAppendsRequest commit = block.Append({{"a", "first"}});
+  commit.mutable_appends(0)->set_is_infrequent_access(true);
+  Call(commit);
+  proto::SelectColdBlocksRequest request;
+  request.set_is_backlog_only(true);
+  EXPECT_EQ(Call(request).blocks_size(), 0);
+  proto::SealBlocksRequest seal;
+  seal.add_block_ids(hot_block.id());
+  seal.add_block_ids(block.id());
+  Call(seal);
+  ASSERT_EQ(Call(request).blocks_size(), 1);
+  EXPECT_EQ(Call(request).blocks(0).block().block_id(), block.id());
+  EXPECT_EQ(GetSpace().backlog_bytes(), block.bytes().size());
+  Call(OpenObject("a", {"replacement"}));
+  EXPECT_EQ(Call(request).blocks_size(), 0);
+  EXPECT_EQ(GetSpace().backlog_block_count(), 0);
+}
+
 TEST_F(AppendsTest, ABlockIsAsOldAsItsLastAppend) {
   TestPackedBlock block = OpenBlock();
   Call(block.Append({{"a", "first"}}));

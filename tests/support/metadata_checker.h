@@ -61,9 +61,10 @@ class ConsistencyChecker {
     for (const auto& copy : state_.List<proto::CopyRecord>(MakeKey(Table::kCopy))) CheckCopy(copy);
     Expect(owned_ranges_.empty(), "an object refers to a block that is absent or deleted");
     Expect(unindexed_copies_.empty(), "a block's copy is not in the copy index");
-    for (const Table table : {Table::kUnarchived, Table::kDamaged, Table::kTombstone,
-                              Table::kSparseStripe, Table::kSparseBlock, Table::kTailBlock,
-                              Table::kForward, Table::kHoles, Table::kHotBlock}) {
+    for (const Table table :
+         {Table::kUnarchived, Table::kBacklog, Table::kDamaged, Table::kTombstone,
+          Table::kSparseStripe, Table::kSparseBlock, Table::kTailBlock, Table::kForward,
+          Table::kHoles, Table::kHotBlock}) {
       const std::string prefix = MakeKey(table);
       const auto keys = state_.ListKeys(prefix, GetPrefixEnd(prefix), SIZE_MAX);
       Expect(std::set(keys.begin(), keys.end()) == expected_keys_[table],
@@ -209,6 +210,11 @@ class ConsistencyChecker {
         ExpectKey(Table::kUnarchived, block.write_sequence());
         if (block.deleted_bytes() > 0 && !block.is_open())
           ExpectKey(Table::kSparseBlock, block.block_id());
+        if (block.is_infrequent_access() && !block.is_open()) {
+          ExpectKey(Table::kBacklog, block.write_sequence());
+          Count("backlog_block_count", 1);
+          Count("backlog_bytes", block.length());
+        }
         if (HasTailTime(block)) ExpectKey(Table::kTailBlock, block.block_id());
       }
       if (block.copies_size() < 3) ExpectKey(Table::kDamaged, block.block_id());

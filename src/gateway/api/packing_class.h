@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/api/call.h"
-#include "gateway/storage/sharing_policy.h"
+#include "gateway/storage/packing_class.h"
 
 namespace stripeline::gateway {
 

@@ -2,9 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <string>
 
 #include "gateway/storage/copy_reader.h"
 #include "gateway/storage/shared_resources.h"
+#include "gateway/storage/write_rate_table.h"
 #include "packing/block_sizes.h"
 
 namespace stripeline::gateway {
@@ -14,7 +17,8 @@ namespace stripeline::gateway {
 class Backend {
  public:
   // The index after the last worker's stands for the main loop, which cannot read copies.
-  Backend(SharedResources& shared, size_t worker_index);
+  Backend(SharedResources& shared, size_t worker_index, bool is_for_packer = false);
+  ~Backend();
 
   const Executor& executor() const { return executor_; }
   // Valid until the caller suspends.
@@ -36,7 +40,6 @@ class Backend {
   BacklogThrottle& backlog_throttle() { return shared_.backlog_throttle; }
   BucketCounter& bucket_counter() { return shared_.bucket_counter; }
   ReadReporter& reporter() { return shared_.reporter; }
-  Packer& packer() { return *shared_.packer; }
   std::atomic<uint64_t>& uploading_bytes() { return shared_.uploading_bytes; }
   NodePool& nodes() { return shared_.nodes; }
   ReplicaChooser& replica_chooser() { return shared_.replica_chooser; }
@@ -53,6 +56,16 @@ class Backend {
   Task<absl::StatusOr<proto::LookupObjectResponse>> LookUpObject(
       proto::LookupObjectRequest request);
 
+  // Returns the packer of the process, which makes the fewest blocks and transactions. A bucket
+  // that would keep its thread busy gets one on this worker's loop. See journal/worker-packers.md.
+  Packer& ChoosePacker(const proto::CommitWriteRequest& commit, uint64_t byte_count);
+
+  // As NodePool::Append. Other workers encrypt a stream's bytes, but not those of a worker's
+  // packer.
+  Task<absl::StatusOr<proto::AppendPieceResponse>> AppendPiece(NodeId node,
+                                                               proto::AppendPieceRequest request,
+                                                               ByteBuffer bytes);
+
   // As Topology::CanStore, but false if a write to `node` has recently failed.
   bool CanStore(NodeId node, uint64_t length) const;
 
@@ -62,6 +75,7 @@ class Backend {
  private:
   SharedResources& shared_;
   const size_t worker_index_;
+  const bool is_worker_packer_;
   const Executor executor_;
   MetaGroups meta_;
   ForeignBlockResolver foreign_blocks_{executor_, meta_, shared_.foreign_block_cache};
@@ -69,6 +83,8 @@ class Backend {
   Semaphore transfer_budget_;
   Semaphore decode_budget_;
   Semaphore speculative_decode_lock_{1};
+  WriteRateTable<std::string> packing_rates_;
+  std::unique_ptr<Packer> own_packer_;
 };
 
 }  // namespace stripeline::gateway

@@ -31,8 +31,8 @@ struct BlockAppender::Round {
                          ByteBuffer bytes) {
     proto::SyncedCopy& copy = *round->block.mutable_copies(index);
     request.set_copy_id(copy.copy_id());
-    const auto response = co_await round->backend.nodes().Append(copy.node_id(), std::move(request),
-                                                                 std::move(bytes));
+    const auto response =
+        co_await round->backend.AppendPiece(copy.node_id(), std::move(request), std::move(bytes));
     if (response.ok()) {
       copy.set_incarnation(response->incarnation());
       copy.set_disk_index(response->disk_index());

@@ -180,10 +180,12 @@ Task<absl::StatusOr<PieceBytes>> NodePool::Read(size_t worker_index, NodeId node
   return RunOnExecutor(shard.executor(), std::move(read));
 }
 
-Task<absl::StatusOr<proto::AppendPieceResponse>> NodePool::Append(NodeId node,
-                                                                  proto::AppendPieceRequest request,
-                                                                  ByteBuffer bytes) {
-  Shard& shard = *shards_[node % shards_.size()];
+Task<absl::StatusOr<proto::AppendPieceResponse>> NodePool::Append(
+    NodeId node, proto::AppendPieceRequest request, ByteBuffer bytes,
+    std::optional<size_t> worker_index) {
+  const bool is_local =
+      worker_index && GetLaneCount(cluster_.GetState(*worker_index)) == shards_.size();
+  Shard& shard = *shards_[is_local ? *worker_index : node % shards_.size()];
   return RunOnExecutor(shard.executor(), shard.Append(node, std::move(request), std::move(bytes)));
 }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "client/node_client.h"
@@ -35,10 +36,11 @@ class NodePool {
                                         Duration timeout, bool should_spread);
 
   // The calls of one loop to one node are sent in order. Fails before its timeout if `node` stops
-  // sending heartbeats.
+  // sending heartbeats. With `worker_index`, the caller's, a small cluster saves the thread change.
   Task<absl::StatusOr<proto::AppendPieceResponse>> Append(NodeId node,
                                                           proto::AppendPieceRequest request,
-                                                          ByteBuffer bytes);
+                                                          ByteBuffer bytes,
+                                                          std::optional<size_t> worker_index);
 
   // Returns when bytes of a read last arrived from `node`, up to 100 ms too early.
   TimePoint GetReceiveTime(NodeId node) const;

@@ -1,6 +1,7 @@
 #include "gateway/storage/object_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "gateway/storage/packer.h"
@@ -46,8 +47,7 @@ ObjectWriter::ObjectWriter(Backend& backend, proto::CommitWriteRequest destinati
   // The stored bytes lack the uploads in progress, which at a cluster's first load are all there
   // is. A load balancer gives each gateway about as many.
   const uint64_t uploading_bytes = backend.uploading_bytes() += counted_bytes_;
-  sizes_ = backend.ChooseBlockSizes(
-      std::max(size.value_or(0), uploading_bytes * backend.config().gateways.size()));
+  ChooseSizes(std::max(size.value_or(0), uploading_bytes * backend.config().gateways.size()));
 }
 
 ObjectWriter::~ObjectWriter() {
@@ -61,7 +61,7 @@ uint64_t ObjectWriter::GetMaxSize() const {
 
 Task<UploadSlice> ObjectWriter::AllocateSlice() {
   const bool starts_block = written_bytes_ == block_end_;
-  if (starts_block && !size_) sizes_ = backend_.ChooseBlockSizes(written_bytes_);
+  if (starts_block && !size_) ChooseSizes(written_bytes_);
   const uint64_t remaining_bytes = size_.value_or(UINT64_MAX) - written_bytes_;
   allocated_length_ =
       std::min({kSliceBytes, remaining_bytes,
@@ -127,6 +127,15 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::SendCommit(const
                                       [&](GroupId group) { return PackRemainder(group, md5); });
 }
 
+void ObjectWriter::ChooseSizes(uint64_t added_bytes) {
+  sizes_ = backend_.ChooseBlockSizes(added_bytes);
+  if (!packing_class_.is_infrequent_access || sizes_.packed_bytes == 0 || !size_) return;
+  // The backlog is archived in small batches, in which only equal blocks avoid padding.
+  sizes_.dedicated_bytes = std::min(
+      sizes_.dedicated_bytes,
+      std::max({sizes_.packed_bytes, kMiB, std::bit_ceil((*size_ / kMaxBlocksPerWrite) + 1)}));
+}
+
 uint64_t ObjectWriter::GetPlacementSeed() const {
   const std::optional<uint64_t>& cluster_seed = backend_.config().placement_seed;
   if (!cluster_seed) return RawId::Generate().low;
@@ -158,8 +167,8 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> ObjectWriter::PackRemainder(
                      .written_unix_ms = GetUnixMilliseconds(),
                      .object_offset = block_end_};
   md5.copy(header.md5.data(), header.md5.size());
-  return backend_.packer().Write(group, packing_class_, commit_, std::move(header),
-                                 remainder_.bytes);
+  return backend_.ChoosePacker(commit_, remainder_.bytes.size())
+      .Write(group, packing_class_, commit_, std::move(header), remainder_.bytes);
 }
 
 }  // namespace stripeline::gateway

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "gateway/storage/backend.h"
 #include "gateway/storage/open_write.h"
-#include "gateway/storage/sharing_policy.h"
+#include "gateway/storage/packing_class.h"
 #include "gateway/storage/transfer_window.h"
 
 namespace stripeline::gateway {
@@ -52,6 +52,8 @@ class ObjectWriter {
                                                            proto::ObjectAttributes attributes);
 
  private:
+  // For a cluster that holds `added_bytes` more than it does now.
+  void ChooseSizes(uint64_t added_bytes);
   uint64_t GetPlacementSeed() const;
   void StartBlock();
   Task<absl::StatusOr<proto::ObjectChangeResponse>> SendCommit(const std::string& md5);

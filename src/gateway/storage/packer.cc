@@ -27,11 +27,11 @@ constexpr Duration kSealRetryTimeout = 30s;
 // `meta` defers the rest of a group after writes that touch large records, and a deferred write is
 // appended again. At most this many are repeated at a time, and one if it was deferred before.
 constexpr uint64_t kMaxDeferredWriteCount = 16;
-
-std::string GetNightlyBucket(const ClusterConfig& config) {
-  const auto value = config.GetSection("nightly").Find("bucket");
-  return value ? value->AsString() : "";
-}
+// A worker's packer has only busy buckets, whose blocks fill in any case, so it overlaps sooner.
+constexpr size_t kMaxWorkerBatchCount = 2;
+constexpr size_t kWorkerQueueDivisor = 8;
+// A bucket that writes half a block in this time fills one before it is sealed for its age.
+constexpr Duration kBucketRateWindow = 4min;
 
 }  // namespace
 
@@ -88,15 +88,22 @@ struct Packer::Batch {
   }
 };
 
-Packer::Packer(SharedResources& shared)
-    : backend_(shared, shared.worker_executors.size()),
-      max_batch_count_(shared.worker_executors.size()),
-      nightly_bucket_(GetNightlyBucket(shared.config)) {
-  shared.meta.ForEachGroup([this](GroupId group) {
-    groups_.push_back({.committer = {backend_.executor(), backend_.meta().group(group)},
-                       .deferred_write_limit = Semaphore(kMaxDeferredWriteCount)});
-  });
+Packer::Group::Group(Backend& backend, GroupId group)
+    : committer(backend.executor(), backend.meta().group(group)),
+      deferred_write_limit(kMaxDeferredWriteCount) {}
+
+Packer::Packer(SharedResources& shared) : Packer(shared, shared.worker_executors.size()) {
+  if (const auto bucket = shared.config.GetSection("nightly").Find("bucket")) {
+    nightly_bucket_ = bucket->AsString();
+  }
   shared.packer = this;
+}
+
+Packer::Packer(SharedResources& shared, size_t worker_index)
+    : backend_(shared, worker_index, /*is_for_packer=*/true),
+      is_main_(worker_index == shared.worker_executors.size()),
+      max_batch_count_(is_main_ ? shared.worker_executors.size() : kMaxWorkerBatchCount),
+      bucket_rates_(kBucketRateWindow) {
   Spawn(backend_.executor(), RemoveIdleQueues());
 }
 
@@ -122,7 +129,7 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(GroupId group
   for (uint64_t permit_count = 1; !write.result; permit_count = kMaxDeferredWriteCount) {
     const TimePoint wait_start_time = Clock::now();
     const Semaphore::Permit permit =
-        co_await groups_[group].deferred_write_limit.Acquire(permit_count);
+        co_await GetGroup(group).deferred_write_limit.Acquire(permit_count);
     write.start_time += Clock::now() - wait_start_time;
     co_await EnqueueAndWait(write);
   }
@@ -131,14 +138,16 @@ Task<absl::StatusOr<proto::ObjectChangeResponse>> Packer::RunWrite(GroupId group
 
 Packer::QueueKey Packer::ChooseQueue(GroupId group, PackingClass packing_class,
                                      const proto::CommitWriteRequest& commit, uint64_t byte_count) {
-  const bool may_share = packing_class.transition_id &&
-                         (packing_class.is_infrequent_access || commit.bucket() != nightly_bucket_);
-  if (may_share &&
-      sharing_policy_.RecordWrite(group, commit.bucket(), packing_class, byte_count,
-                                  backend_.ChooseBlockSizes(0).packed_bytes, Clock::now())) {
-    return {.group = group, .packing_class = packing_class};
+  QueueKey key{.group = group, .packing_class = packing_class, .bucket = commit.bucket()};
+  const bool may_share = is_main_ && packing_class.transition_id &&
+                         (packing_class.is_infrequent_access || key.bucket != nightly_bucket_);
+  if (may_share && !bucket_rates_.RecordWrite(
+                       key, byte_count, backend_.ChooseBlockSizes(0).packed_bytes, Clock::now())) {
+    key.bucket.clear();
+  } else {
+    key.upload_id = commit.upload_id();
   }
-  return {group, packing_class, commit.bucket(), commit.upload_id()};
+  return key;
 }
 
 Task<void> Packer::EnqueueAndWait(PendingWrite& write) {
@@ -149,6 +158,10 @@ Task<void> Packer::EnqueueAndWait(PendingWrite& write) {
       StartBatchIfDue(GetQueue(write.queue_key));
     }
   }
+}
+
+Packer::Group& Packer::GetGroup(GroupId group) {
+  return groups_.try_emplace(group, backend_, group).first->second;
 }
 
 Packer::Queue& Packer::GetQueue(const QueueKey& key) {
@@ -177,8 +190,9 @@ void Packer::StartBatchIfDue(Queue& queue) {
   const std::multiset<TimePoint>& start_times = queue.append_start_times;
   if (queue.writes.empty() || queue.is_filling_batch || start_times.size() == max_batch_count_)
     return;
-  if (start_times.empty() || queue.queued_bytes >= kMaxQueuedBytes ||
-      queue.writes.size() >= kMaxQueuedWriteCount ||
+  const size_t divisor = is_main_ ? 1 : kWorkerQueueDivisor;
+  if (start_times.empty() || queue.queued_bytes >= kMaxQueuedBytes / divisor ||
+      queue.writes.size() >= kMaxQueuedWriteCount / divisor ||
       Clock::now() - *start_times.rbegin() >= kMaxQueueTime) {
     queue.is_filling_batch = true;
     Spawn(backend_.executor(), RunBatch(queue));
@@ -353,10 +367,12 @@ void Packer::CommitBatch(const QueueKey& key, const std::shared_ptr<Batch>& batc
     }
   }
   if (request.appends().empty() && request.sealed_block_ids().empty()) return;
-  groups_[key.group].committer.Submit(std::move(request), [this, key, batch](const auto& response) {
-    if (batch->kept_block != nullptr) ReleaseBlock(GetQueue(key), batch->kept_block);
-    FinishBatch(*batch, response);
-  });
+  GetGroup(key.group).committer.Submit(std::move(request),
+                                       [this, key, batch](const auto& response) {
+                                         if (batch->kept_block != nullptr)
+                                           ReleaseBlock(GetQueue(key), batch->kept_block);
+                                         FinishBatch(*batch, response);
+                                       });
 }
 
 void Packer::FinishBatch(const Batch& batch,

@@ -13,7 +13,8 @@
 #include "gateway/storage/backend.h"
 #include "gateway/storage/group_committer.h"
 #include "gateway/storage/open_block_set.h"
-#include "gateway/storage/sharing_policy.h"
+#include "gateway/storage/packing_class.h"
+#include "gateway/storage/write_rate_table.h"
 #include "net/async.h"
 #include "packing/frame.h"
 
@@ -26,8 +27,11 @@ namespace stripeline::gateway {
 // journal/full-blocks.md.
 class Packer {
  public:
-  // It runs on the main event loop, which it must outlive. The cluster view must be loaded.
+  // The packer of the process. It runs on the main event loop, which it must outlive. The cluster
+  // view must be loaded.
   explicit Packer(SharedResources& shared);
+  // Likewise for one worker's loop. See Backend::ChoosePacker.
+  Packer(SharedResources& shared, size_t worker_index);
 
   // Stores the non-empty `payload`, which follows the blocks of `commit`, and publishes the object
   // or part as CommitWrite would in `group`. For any event loop.
@@ -64,6 +68,8 @@ class Packer {
 
   // No write waits for another metadata group.
   struct Group {
+    Group(Backend& backend, GroupId group);
+
     GroupCommitter committer;
     Semaphore deferred_write_limit;
   };
@@ -76,6 +82,7 @@ class Packer {
   QueueKey ChooseQueue(GroupId group, PackingClass packing_class,
                        const proto::CommitWriteRequest& commit, uint64_t byte_count);
   Task<void> EnqueueAndWait(PendingWrite& write);
+  Group& GetGroup(GroupId group);
   Queue& GetQueue(const QueueKey& key);
   void Enqueue(PendingWrite& write);
   static PendingWrite& Dequeue(Queue& queue);
@@ -95,10 +102,11 @@ class Packer {
   Task<void> RemoveIdleQueues();
 
   Backend backend_;
-  const size_t max_batch_count_;      // That one queue appends at a time.
-  const std::string nightly_bucket_;  // It shares no block, since only it is archived.
-  SharingPolicy sharing_policy_;
-  std::deque<Group> groups_;
+  const bool is_main_;
+  const size_t max_batch_count_;  // That one queue appends at a time.
+  std::string nightly_bucket_;    // It shares no block, since only it is archived.
+  WriteRateTable<QueueKey> bucket_rates_;
+  std::map<GroupId, Group> groups_;
   std::map<QueueKey, Queue> queues_;
 };
 

@@ -348,6 +348,12 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
 
   uint64_t GetDecodeBytes() const { return kStripePieceCount * length_; }
 
+  // The decode budget has room for only half the window of one stream, so it borrows.
+  std::optional<Semaphore::Permit> TryAcquireDecodeMemory() {
+    auto memory = backend_.decode_budget().TryAcquire(GetDecodeBytes());
+    return memory ? std::move(memory) : backend_.transfer_budget().TryAcquire(GetDecodeBytes());
+  }
+
   // Reads get decode memory in the order of their arrival.
   static Task<void> AwaitDecodeMemory(std::shared_ptr<SliceRead> self) {
     const TimePoint queue_time = Clock::now();
@@ -419,7 +425,7 @@ class SliceRead : public std::enable_shared_from_this<SliceRead> {
     if (alternative->is_decode && !decode_memory_) {
       const std::optional<Source> direct = ChooseCopy(block(), now);
       const bool is_admitted = AdmitDecode();
-      if (is_admitted) decode_memory_ = backend_.decode_budget().TryAcquire(GetDecodeBytes());
+      if (is_admitted) decode_memory_ = TryAcquireDecodeMemory();
       if (decode_memory_) {
         if (IsDecodeOptional(direct, now)) backend_.decode_limiter().RecordDecode();
       } else if (direct && backend_.cluster().CanRead(*direct->copy)) {

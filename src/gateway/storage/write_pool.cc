@@ -11,7 +11,7 @@ namespace {
 
 // A group keeps about as many entries as were taken in this time.
 constexpr Duration kDemandWindow = 100ms;
-constexpr size_t kMaxEntryCount = 64;
+constexpr size_t kMaxEntryCount = 256;
 // An entry unused for this long is aborted, and PUTs further apart than this do not fill the pool.
 constexpr Duration kEntryLifetime = 1s;
 
