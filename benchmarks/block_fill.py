@@ -31,7 +31,7 @@ Photo = tuple[str, slice]  # The target, and its part of CONTENT.
 def create_photos(arguments: argparse.Namespace) -> list[Photo]:
     generator = random.Random(arguments.seed)
     weights = [(1 + index) ** -arguments.zipf for index in range(arguments.buckets)]
-    photos = []
+    photos: list[Photo] = []
     for bucket in generator.choices(range(arguments.buckets), weights, k=arguments.objects):
         size = int(math.exp(generator.uniform(math.log(2 * KIB), math.log(100 * KIB))))
         offset = generator.randrange(MIB - size)

@@ -24,6 +24,8 @@ from support.storage import get_space, wait_until_settled
 
 RACK_COUNT = 8
 NODES_PER_RACK = 2
+# Of disks as small as these. That of a real disk is at most 4 GiB.
+RESERVE_FRACTION = 0.1
 COPY = "copy --metadata --checksum --transfers 32 --s3-storage-class STANDARD_IA"
 
 
@@ -80,7 +82,7 @@ def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size-mib", type=int, default=2000)
-    parser.add_argument("--capacity-factor", type=float, default=1.6, help="disks / source")
+    parser.add_argument("--capacity-factor", type=float, default=1.6, help="usable space / source")
     parser.add_argument("--link-share", type=float, default=0.3, help="of 10 Gbit/s")
     parser.add_argument("--weed", type=Path, help="the SeaweedFS executable")
     arguments = parser.parse_args()
@@ -88,7 +90,8 @@ def main() -> None:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         create_files(files := directory / "files", arguments.size_mib * MIB)
         total_bytes = sum(path.stat().st_size for path in files.iterdir())
-        capacity = int(arguments.capacity_factor * total_bytes / RACK_COUNT / NODES_PER_RACK)
+        usable_bytes = arguments.capacity_factor * total_bytes / RACK_COUNT / NODES_PER_RACK
+        capacity = int(usable_bytes / (1 - RESERVE_FRACTION))
         cluster = Cluster(
             directory / "cluster",
             rack_count=RACK_COUNT,
@@ -99,7 +102,8 @@ def main() -> None:
         stack.callback(cluster.stop)
         cluster.start()
         summary = cluster.get_summary()
-        remotes = format_remote("new", *map(summary.get, ("endpoint", "access_key", "secret_key")))
+        keys = (summary["access_key"], summary["secret_key"])
+        remotes = format_remote("new", summary["endpoint"], *keys)
         config_path = directory / "rclone.conf"
         config_path.write_text(remotes)
         rclone = ["/usr/bin/rclone", f"--config={config_path}", "--s3-upload-cutoff=16M"]
