@@ -199,8 +199,7 @@ Task<void> JobManager::RunNightlyTimer(NightlySchedule schedule) {
 }
 
 Task<void> JobManager::RunDailyTimer() {
-  proto::ArchiveSelection selection;
-  selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+  const proto::ArchiveSelection selection = MakeLifecycleSelection();
   for (TimeInterval handled_day;; co_await Sleep(kNightlyCheckInterval)) {
     const int64_t now_ms = GetUnixMilliseconds();
     const absl::Time now = absl::FromUnixMillis(now_ms);

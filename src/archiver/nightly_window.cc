@@ -37,8 +37,7 @@ proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
     for (const char* key : {"older_than", "unread_for", "bucket", "prefix"}) {
       if (const auto other = table.Find(key)) other->Fail("has no effect with lifecycle_only");
     }
-    selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
-    return selection;
+    return MakeLifecycleSelection();
   }
   selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ADDED);
   selection.set_older_than_ms(ToMilliseconds(table.Get("older_than").AsDuration()));
@@ -54,6 +53,15 @@ proto::ArchiveSelection ReadColdRule(const TomlTable& table) {
 }
 
 }  // namespace
+
+proto::ArchiveSelection MakeLifecycleSelection() {
+  constexpr std::chrono::years kUnreachableAge(100);
+  proto::ArchiveSelection selection;
+  selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+  // An archiver of version 0.2.1 ignores that field, and would select every block.
+  selection.set_older_than_ms(ToMilliseconds(kUnreachableAge));
+  return selection;
+}
 
 TimeInterval NightlySchedule::FindWindow(absl::Time now) const {
   const int end_day_offset = end_second < start_second ? 1 : 0;

@@ -35,6 +35,9 @@ struct NightlySchedule {
   TimeInterval FindWindow(absl::Time now) const;
 };
 
+// Selects only what the buckets' transition rules demand.
+proto::ArchiveSelection MakeLifecycleSelection();
+
 // Returns nothing if the configuration has no window. Errors name the file, line and cause.
 absl::StatusOr<std::optional<NightlySchedule>> ParseNightlySchedule(const ClusterConfig& config);
 

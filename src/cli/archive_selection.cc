@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "archiver/nightly_window.h"
 #include "cli/command.h"
 #include "client/meta_groups.h"
 #include "client/meta_listings.h"
@@ -149,7 +150,7 @@ Task<absl::StatusOr<proto::ArchiveSelection>> ResolveSelection(ClientContext& co
     if (!flags.applies_lifecycle) {
       co_return absl::InvalidArgumentError("--older-than is required, unless --lifecycle is given");
     }
-    selection.set_lifecycle_use(proto::ArchiveSelection::LIFECYCLE_ONLY);
+    selection = MakeLifecycleSelection();
   } else {
     CO_ASSIGN_OR_RETURN(const int64_t older_than_ms, ParseAge("--older-than", flags.older_than));
     selection.set_older_than_ms(older_than_ms);

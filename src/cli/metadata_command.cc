@@ -213,7 +213,9 @@ Task<absl::Status> ConfirmPolicy(ClientContext& context, bool waits_for_groups) 
   } else {
     std::cout
         << "The keys of `stripeline key list`, the buckets of `stripeline public list` and the "
-           "shares of `stripeline archive status` are in force.\n";
+           "shares of `stripeline archive status` are in force.\n"
+           "Expiration stays suspended: check `stripeline lifecycle status`, then `lifecycle "
+           "resume`.\n";
   }
   co_return absl::OkStatus();
 }

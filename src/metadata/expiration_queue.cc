@@ -18,6 +18,8 @@ constexpr size_t kMaxListedBackfillCount = 10'000;
 constexpr size_t kQueueKeyHeaderBytes = 1 + (2 * sizeof(int64_t));
 // Scans start here, behind the deletion markers of all that has expired.
 constexpr std::string_view kQueueStartKey = "Mexpiration_queue_start";
+// The backfills take turns, so a small one does not wait for a large one.
+constexpr std::string_view kLastBackfillKey = "Mlast_backfill";
 
 std::string MakeQueueKey(const Deadline& deadline, std::string_view store_key) {
   return MakeKey(Table::kExpirationQueue, deadline.due_unix_ms, deadline.age_origin_unix_ms,
@@ -183,8 +185,12 @@ bool MayExpireObjects(const Reader& state, std::string_view bucket) {
 
 std::optional<uint32_t> ContinueBackfill(Transaction& state) {
   const std::string backfills = MakeBackfillKey("");
-  const std::vector<std::string> keys = state.ListKeys(backfills, GetPrefixEnd(backfills), 1);
+  const std::string end = GetPrefixEnd(backfills);
+  std::vector<std::string> keys =
+      state.ListKeys(state.store().Get(kLastBackfillKey).value_or(backfills) + '\0', end, 1);
+  if (keys.empty()) keys = state.ListKeys(backfills, end, 1);
   if (keys.empty()) return std::nullopt;
+  state.PutBytes(std::string(kLastBackfillKey), keys.front());
   const std::string prefix = keys.front().substr(backfills.size());
   std::vector<std::pair<std::string, std::string>> records;
   std::string next_key;

@@ -190,6 +190,15 @@ TEST_F(ExpirationTest, NewOrShorterRuleReadsOnlyItsPrefixOnce) {
   EXPECT_EQ(CountEntries(Table::kExpirationQueue), 0);
 }
 
+TEST_F(ExpirationTest, BackfillsTakeTurns) {
+  PutEmptyObjects("large/", 2500);
+  PutEmptyObjects("small/", 7);
+  SetRules({MakeExpiration("large/", 1), MakeExpiration("small/", 1)});
+  for (const int expected_count : {1000, 7, 1000, 500, 0}) {
+    EXPECT_EQ(RunStep(1ms).backfilled_record_count(), expected_count);
+  }
+}
+
 TEST_F(ExpirationTest, RuleThatReturnsCoversTheObjectsWrittenWithoutIt) {
   SetRules({MakeExpiration("", 1)});
   RunFor(1s);
