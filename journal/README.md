@@ -102,6 +102,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Metadata groups: the protocol](metadata-groups.md)
 - [Membership](membership.md)
 - [Last-read times](last-read-times.md)
+- [Moving hash slots while serving](moving-slots.md)
 - [Operations across metadata groups](operations-across-groups.md)
 - [The gateway and metadata groups](gateway-groups.md)
 - [One job over all metadata groups](jobs-across-groups.md)

@@ -1,6 +1,6 @@
 # Metadata groups: the protocol
 
-Status: a fixed number of groups is [built](#a-fixed-number-of-groups). Moving a slot is designed and model-checked.
+Status: a fixed number of groups is [built](#a-fixed-number-of-groups). [Moving slots](moving-slots.md) is built too, by a simpler design than the one below.
 
 ## Problem
 
@@ -101,12 +101,9 @@ CPU time of one thread, on a store in memory, in one run on a busy machine:
 - A group stored a job without its ID, and crashed on listing it. The simulation found that.
 - If a bucket was created again before a group had removed over 1,000 uploads of its predecessor, the new one inherited the rest. The group now applies the creation only afterwards.
 
-### For a split
+## Moving a slot: the first design
 
-The root waits only for the groups that own slots (`ListDataGroups`), and takes a new store for any other. A group that has given its slots away still has blocks, so both must then follow "has ever owned a slot".
-Clients take the groups from their configuration and cache the slot map for good; nodes must know a group before it gets a slot. A group refuses a change of its slots, and the change log does not carry the map.
-
-## Moving a slot (`models/slot_move.pml`)
+Its model is `models/slot_move.pml` of commit af7c7f7b.
 
 1. The source marks the slot **outgoing** under a new epoch. From now on it records changed keys, and **holds** the releases of their extents.
 2. It cuts **batches** of names, one at a time. Each has a random ID and names its predecessor; the destination applies only the next one.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/recovery.h"
 #include "metadata/release_outbox.h"
 
 namespace stripeline {
@@ -19,45 +20,51 @@ Task<absl::Status> SendReleases(BackgroundWriter& writer, GroupId owner, uint64_
     CO_ASSIGN_OR_RETURN(metadata::ReleasePage page, co_await writer.Read([&](const Reader& state) {
       return metadata::ReadReleasePage(state, owner, end_sequence);
     }));
-    if (page.sequences.empty()) co_return absl::OkStatus();
-    CO_RETURN_IF_ERROR((co_await writer.Call(owner, std::move(page.request))).status());
-    CO_RETURN_IF_ERROR(co_await writer.RunStep(
-        [owner, sequences = std::move(page.sequences)](metadata::Transaction& state) {
-          metadata::RemoveReleases(state, owner, sequences);
+    if (page.end_sequence == 0) co_return absl::OkStatus();
+    CO_RETURN_IF_ERROR((co_await writer.Call(owner, std::exchange(page.request, {}))).status());
+    CO_RETURN_IF_ERROR(
+        co_await writer.RunStep([owner, page = std::move(page)](metadata::Transaction& state) {
+          metadata::ConfirmReleases(state, owner, page);
           return absl::OkStatus();
         }));
   }
 }
 
-// Returns the sequence number before which the outbox is now empty.
-Task<absl::StatusOr<uint64_t>> RunRound(BackgroundWriter& writer) {
+// The outbox has new work only after this has changed.
+using OutboxVersion = std::pair<uint64_t, uint32_t>;
+OutboxVersion GetOutboxVersion(const Reader& state) {
+  return {metadata::GetReleaseEnd(state), ReadRecoveryNumber(state)};
+}
+
+// Returns the version whose releases are now sent.
+Task<absl::StatusOr<OutboxVersion>> RunRound(BackgroundWriter& writer) {
   CO_ASSIGN_OR_RETURN(const auto outbox, co_await writer.Read([](const Reader& state) {
-    return std::pair(metadata::GetReleaseEnd(state), metadata::ListReleaseOwners(state));
+    return std::pair(GetOutboxVersion(state), metadata::ListReleaseOwners(state));
   }));
-  const auto& [end_sequence, owners] = outbox;
-  if (owners.empty()) co_return end_sequence;
+  const auto& [version, owners] = outbox;
+  if (owners.empty()) co_return version;
   CO_ASSIGN_OR_RETURN(const TimePoint end_time, co_await writer.BeginWitnessRound());
   co_await SleepUntil(end_time);
   CO_RETURN_IF_ERROR(co_await writer.EndWitnessRound());
   std::vector<Task<absl::Status>> calls;
   calls.reserve(owners.size());
-  for (const GroupId owner : owners) calls.push_back(SendReleases(writer, owner, end_sequence));
+  for (const GroupId owner : owners) calls.push_back(SendReleases(writer, owner, version.first));
   for (const absl::Status& status : co_await WhenAll(std::move(calls))) CO_RETURN_IF_ERROR(status);
-  co_return end_sequence;
+  co_return version;
 }
 
 }  // namespace
 
 Task<void> SendReleasesForever(BackgroundWriter& writer) {
-  uint64_t sent_sequence = 0;
+  OutboxVersion sent_version;
   while (true) {
     co_await writer.WaitUntilDue([&](const Reader& state) {
-      return metadata::GetReleaseEnd(state) != sent_sequence && !state.AreDeletesFrozen();
+      return GetOutboxVersion(state) != sent_version && !state.AreDeletesFrozen();
     });
-    const absl::StatusOr<uint64_t> end_sequence = co_await RunRound(writer);
-    sent_sequence = end_sequence.value_or(sent_sequence);
-    if (end_sequence.ok()) continue;
-    spdlog::warn("releases of moved objects are delayed: {}", end_sequence.status().ToString());
+    const absl::StatusOr<OutboxVersion> version = co_await RunRound(writer);
+    sent_version = version.value_or(sent_version);
+    if (version.ok()) continue;
+    spdlog::warn("releases of moved objects are delayed: {}", version.status().ToString());
     co_await Sleep(kRetryInterval);
   }
 }

@@ -7,8 +7,10 @@
 // - that of a *foreign* extent, whose block another group owns, and
 // - during a move of this group's slots, every release. It is *held* until the destination has
 //   applied a later batch, or has promised never to serve the slots.
+//
+// A restore of the owner loses the releases that it has applied since the backup, and no name is
+// left to repeat them. So sent entries stay for a while, and every recovery sends them again.
 
-#include <optional>
 #include <vector>
 
 #include "metadata/transaction.h"
@@ -27,18 +29,19 @@ void DiscardQueuedReleases(Transaction& state);
 // Returns the sequence number of the first release that is held or not yet queued.
 uint64_t GetReleaseEnd(const Reader& state);
 
-// Returns the groups for which releases are queued.
+// Returns the groups for which releases are unsent.
 std::vector<GroupId> ListReleaseOwners(const Reader& state);
 
 struct ReleasePage {
   proto::ApplyReleasesRequest request;
-  std::vector<uint64_t> sequences;  // Of the entries that it covers, discarded ones included.
+  uint64_t end_sequence = 0;  // After the last entry, which may be discarded. 0 without one.
+  uint32_t recovery_number = 0;
 };
 
-// Returns the first releases for `owner` that precede `end_sequence`.
+// Returns the first unsent releases for `owner` that precede `end_sequence`.
 ReleasePage ReadReleasePage(const Reader& state, GroupId owner, uint64_t end_sequence);
 
-// Removes the entries of a page, which `owner` has applied.
-void RemoveReleases(Transaction& state, GroupId owner, const std::vector<uint64_t>& sequences);
+// Records that `owner` has applied `page`, and removes old entries.
+void ConfirmReleases(Transaction& state, GroupId owner, const ReleasePage& page);
 
 }  // namespace stripeline::metadata

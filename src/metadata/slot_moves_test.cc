@@ -129,10 +129,10 @@ class SlotMovesTest : public MetadataTest {
   void SendReleases(GroupId group) {
     for (const GroupId owner : ListReleaseOwners(GetState(group))) {
       const auto page = ReadReleasePage(GetState(group), owner, GetReleaseEnd(GetState(group)));
-      if (page.sequences.empty()) continue;
+      if (page.end_sequence == 0) continue;
       CallIn(owner, page.request);
       const auto remove = [&](Transaction& sender) {
-        RemoveReleases(sender, owner, page.sequences);
+        ConfirmReleases(sender, owner, page);
         return absl::OkStatus();
       };
       ASSERT_EQ(RunStep(group, remove), absl::OkStatus());
@@ -358,6 +358,26 @@ TEST_F(SlotMovesTest, ForeignReleasesAreIdempotentAndIgnoreALostAppend) {
   Restore(kRootGroup, backup);
   CallIn(kRootGroup, page.request);
   EXPECT_EQ(LookUpIn(kRootGroup, FindKey("stays", kRootGroup)).blocks_size(), 1);
+}
+
+TEST_F(SlotMovesTest, ARestoredOwnerGetsTheReleasesOfAWeekAgain) {
+  const std::array keys = {FindKey("a"), FindKey("b"), FindKey("c")};
+  for (const std::string& key : keys) PutObject(key);
+  StartRootMove();
+  FinishMove();
+  Settle();
+  const MemoryKeyValueStore backup = store_;
+  for (const std::string& key : keys) {
+    AdvanceTime(4 * 24h);
+    CallIn(kOther, MakeDeletion(key));
+    Settle();
+  }
+  ASSERT_EQ(GetSpace().replicated_block_count(), 0);
+  Restore(kRootGroup, backup);
+  Sync();
+  Unfreeze();
+  Settle();
+  EXPECT_EQ(GetSpace().replicated_block_count(), 1);
 }
 
 TEST_F(SlotMovesTest, AWriteInFlightPassesItsBlocksOrReleasesThem) {

@@ -145,10 +145,6 @@ bool LossInvariant::MayBeUnreadable(const std::string& etag) const {
          });
 }
 
-bool LossInvariant::IsReadable(const proto::BlockRecord& block) const {
-  return GetLength(AddDecodableBlocks(ListStoredLengths("")), block.block_id()) >= block.length();
-}
-
 bool LossInvariant::IsNeeded(const Object& object) const {
   if (object.is_deleted || object.may_be_aborted) return false;
   return object.is_listed ||

@@ -39,8 +39,6 @@ class LossInvariant {
 
   // Returns whether the metadata may list the object with `etag` although its bytes are gone.
   bool MayBeUnreadable(const std::string& etag) const;
-  // Returns whether the files have, or can decode, all of `block`.
-  bool IsReadable(const proto::BlockRecord& block) const;
   // Returns whether a lost entry has tombstoned `copy_id`, and no block has adopted it since.
   bool HasLostTombstone(const std::string& copy_id) const {
     return lost_tombstones_.contains(copy_id);

@@ -13,7 +13,6 @@
 #include "tests/simulation/gateway.h"
 #include "tests/simulation/loss_invariant.h"
 #include "tests/simulation/meta_server.h"
-#include "tests/support/metadata_checker.h"
 
 namespace stripeline::simulation {
 namespace {
@@ -87,7 +86,6 @@ Task<void> Operator::RecoverForever() {
       if (is_after_faults) DeleteRevivedObjects(*meta);
     }
     if (world_.has_moves && (is_after_faults || timeline().DrawChance(0.3))) AdoptUnownedSlots();
-    if (world_.has_moves && is_after_faults) ReleaseUnnamedBlocks();
     if (co_await RunFsck() && is_after_faults) has_checked_after_faults_ = true;
   }
 }
@@ -112,26 +110,6 @@ void Operator::AdoptUnownedSlots() {
   MetaServer& meta = *world_.metas[timeline().random().DrawIndex(world_.group_count)];
   if (request.slots().empty() || !meta.is_up()) return;
   if (meta.RunRequest(request).ok()) world_.Count("slots_adopted");
-}
-
-void Operator::ReleaseUnnamedBlocks() {
-  std::set<std::string> named_ids;
-  for (const auto& meta : world_.metas) {
-    for (const proto::Extent& extent : metadata::ListNamedExtents(meta->state())) {
-      named_ids.insert(extent.block_id());
-    }
-  }
-  for (const auto& meta : world_.metas) {
-    proto::ApplyReleasesRequest request;
-    for (const auto& block : meta->state().List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
-      if (block.piece_index() >= 10 || block.deleted() ||
-          named_ids.contains(GetOriginalId(block)) || world_.loss_invariant->IsReadable(block))
-        continue;
-      request.add_records()->add_block_ids(GetOriginalId(block));
-      world_.Count("unnamed_block");
-    }
-    STRIPELINE_CHECK(meta->RunRequest(request).ok());
-  }
 }
 
 Task<bool> Operator::RunFsck() {

@@ -20,7 +20,6 @@ class Operator final : public Process {
   Task<void> RecoverForever();
   void DeleteRevivedObjects(MetaServer& meta);
   void AdoptUnownedSlots();
-  void ReleaseUnnamedBlocks();
   // Returns whether the check found no unreadable object and left deletes unfrozen.
   Task<bool> RunFsck();
 

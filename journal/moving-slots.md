@@ -1,0 +1,67 @@
+# Moving hash slots while serving
+
+## Problem
+
+A stored cluster is one group, and [groups that are added](metadata-groups.md) stayed empty. A move must leave the blocks where they are, resume after any crash, pause a key for
+under a second, and never let one group delete a file that another needs. Names are ordered by key, not by slot, so finding those of one slot costs a scan of all.
+
+## Design
+
+An operator stores a **target** for each slot in the root. The writer of each group does the rest, from state in its own log (`metadata/slot_moves.h`):
+
+1. It starts to move all slots of one target, and from then on logs the keys of their changed names.
+2. It stores a **batch** of scanned and changed names under a random ID, and sends it. The destination applies only the successor of its last batch, and does not serve those names.
+3. Once the scan is finished, and the root and most nodes have witnessed step 1, one transaction gives the slots up and stores the last batch: the **handover**.
+4. That batch makes the destination the owner. The source then purges its names, without releasing their extents.
+
+The first design (commit af7c7f7b has its model and notes) had four mechanisms more:
+
+| First design | Built | Why |
+|---|---|---|
+| A fence on writes, which the source lifts after a timeout | None. For two commits nobody owns the slots. | A destination can fail just after any commit point, and a source before its redirect is seen. The fence protected only a window of the same length. |
+| Each request names the owner's tenure | `OBJECT_MOVED` is the request's recorded result | A late duplicate gets that answer again, even once the slot is back |
+| The old group forwards a write in flight | The gateway opens a write at the new owner that lists the blocks, and then commits them at the old | A forwarder whose peer is down for longer than results are kept cannot tell whether to release. An open write expires and releases by the existing path. A packed write is appended again. |
+| Marks in every message between groups | The root witnesses the groups, as before; a *witness round* waits 4 s for the nodes | One function serves the handover and the releases |
+
+Other choices:
+
+| Question | Options | Chosen |
+|---|---|---|
+| How a batch survives a crash | Read it again, with the same ID: then the destination may hold other contents, even from a lost history. Or store it. | Store it: one large value, overwritten each time |
+| Changed names | A set needs a version in each entry, and leaves deletion markers all over. A log needs neither. | A log of keys, read from a cursor |
+| Several destinations in one scan | Splitting 1 into 8 reads the store 4.4 times, against once. Reading is the small part (below). | One destination a pass |
+| Parts, whose keys have no slot | Rewrite them under new keys; an index by upload ID; or treat them as children of their upload | Children. The cursor can stop inside an upload. |
+| Deletes during a move | Holding all until the end would free no space for hours | Held until the destination has applied a later batch |
+| Counters | The destination's imports count only at the handover, when the source subtracts the same sum | Totals stay exact. Usage by bucket counts stored records, so it is too high during a move, and says so. |
+
+## Rollbacks
+
+Each group **claims** slots in a generation, which follows the time. The root's map is computed from the latest claims, so it needs no repair after its own rollback. A group whose claim is outranked
+stops serving the slot, discards its queued releases, and purges the names only after the freeze: until then, restoring the other group too makes them the right ones. Slots that nobody claims wait for such a restore, or for `AdoptSlots`.
+
+A restore of a block's owner loses the releases that it had received, and no name is left to repeat them. So senders keep them for seven days, and send them again after a recovery. **Open:** an older backup, or one
+from before the move, leaves bytes that no name uses. `fsck` drops such blocks only if they are unreadable. A full sweep needs one snapshot of all names: a paged scan can miss an extent that goes from a part to an object meanwhile.
+
+## The model
+
+`models/slot_move.pml` now includes the recovery and the end of the freeze. I wrote the code first, believing that the reasoning above was complete. The model then found six gaps, and writing it a seventh:
+
+| Counterexample | Rule |
+|---|---|
+| The source loses a PUT whose name the destination has, and its file's quarantine ends | No quarantine ends during a move |
+| The destination forgets a cancellation, and a late last batch makes it the owner | The root witnesses the cancellation, and a source that takes slots back outranks that batch |
+| Late batches arrive after a recovery | A batch names the root's recovery number |
+| A passed write commits after `fsck`, naming a block that a restore has lost | No such write spans a freeze |
+| A rolled-back source redirects a commit that it had run. The repetition replaces the object by itself, and releases its extents. | The same, and `CommitBlocks` waits until the handover is confirmed |
+| The freeze ends while a source has yet to take its slots back | `fsck` waits for the moves to end |
+| A commit whose write is forgotten would publish an object without its foreign extents | It is refused |
+
+It excuses what a single group suffers too: a rolled-back group that forgets an abort can publish bytes that are already deleted. Its 19 planted bugs each fail.
+
+| Bounds | States | Result |
+|---|---|---|
+| One move, three batches, one rollback (in CI) | 1.1 million | Holds |
+| Two moves without the PUT; three without a rollback (in CI) | 0.3; 0.7 million | Holds |
+| Two moves, four batches, one rollback (`STRIPELINE_FULL_MODELS=1`) | 29 million | Holds |
+
+It has two groups and one rollback, and treats the root as global state. Three groups, and rollbacks of the root or of several groups, are only simulated.
