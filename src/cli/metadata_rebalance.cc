@@ -222,7 +222,8 @@ Task<absl::Status> AdoptSlots(ClientContext& context, GroupId group) {
   if (context.is_json) {
     PrintJson({{"group", group}, {"slot_count", slot_count}});
   } else {
-    absl::PrintF("Group %d owns %d further slots, without their objects.\n", group, slot_count);
+    absl::PrintF("Group %d adopts %d slots, with those of their objects that it still has.\n",
+                 group, slot_count);
   }
   co_return absl::OkStatus();
 }
@@ -241,10 +242,12 @@ void DefineSlotCommands(CLI::App& metadata) {
   });
 
   CLI::App* adopt = metadata.add_subcommand(
-      "adopt-slots", "After a restore, give the slots that no group owns to one, as empty slots");
+      "adopt-slots", "After a restore, give the slots that no group owns to one group");
   const auto group = std::make_shared<GroupId>();
   adopt->add_option("--group", *group, "Their new owner")->required();
-  adopt->add_flag("--accept-data-loss")->description("Their objects are lost")->required();
+  adopt->add_flag("--accept-data-loss")
+      ->description("Objects that the group lacks are lost")
+      ->required();
   SetClientAction(*adopt, [group](ClientContext& context) { return AdoptSlots(context, *group); });
 }
 

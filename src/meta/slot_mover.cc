@@ -56,11 +56,11 @@ Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
                                           const proto::ImportNamesRequest& request) {
   const GroupId destination = move.destination_group();
   CO_ASSIGN_OR_RETURN(const auto response, co_await writer_.Call(destination, request));
-  if (response.state() == proto::ImportNamesResponse::CANCELLED) {
+  if (response.state() != proto::ImportNamesResponse::COPYING) {
     // Before it repeats that answer, the destination has the root witness it.
     CO_ASSIGN_OR_RETURN(const auto repetition, co_await writer_.Call(destination, request));
     if (repetition.state() != response.state()) {
-      co_return absl::UnavailableError("the destination has forgotten a cancellation");
+      co_return absl::UnavailableError("the destination has forgotten the end of the move");
     }
   }
   const bool is_applied = response.batch_id() == move.batch_id();
@@ -70,8 +70,8 @@ Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
       co_return absl::UnavailableError("the destination is removing earlier names of the slots");
     }
   }
-  // The root may already know of the rollback that has caused this answer.
-  if (!is_applied) CO_RETURN_IF_ERROR(co_await writer_.CatchUpWithRoot());
+  // The root may know of a rollback, of either group.
+  CO_RETURN_IF_ERROR(co_await writer_.CatchUpWithRoot());
   spdlog::info(
       "ending a move of slots: destination_group={} slot_count={} record_count={} state={}",
       move.destination_group(), SlotSet(move.slots()).size(), move.copied_record_count(),

@@ -66,13 +66,6 @@ const NameTable* FindNameTable(std::string_view key) {
   return row == kNameTables.end() ? nullptr : row;
 }
 
-void UpdateIndexes(Transaction& state, std::string_view key, std::string_view value, int64_t sign) {
-  const NameTable* table = FindNameTable(key);
-  if (table != nullptr && table->update_indexes != nullptr) {
-    table->update_indexes(state, key, value, sign);
-  }
-}
-
 // Returns the child before which `visit` has ended the scan, or an empty string.
 std::string ScanChildren(const Reader& state, std::string_view key, const std::string& first_child,
                          NameVisitor visit) {
@@ -146,17 +139,25 @@ bool HasVisitedName(const proto::NameCursor& cursor, std::string_view key) {
          (key == cursor.key() && !cursor.child_key().empty());
 }
 
+void UpdateNameIndexes(Transaction& state, std::string_view key, std::string_view value,
+                       int64_t sign) {
+  const NameTable* table = FindNameTable(key);
+  if (table != nullptr && table->update_indexes != nullptr) {
+    table->update_indexes(state, key, value, sign);
+  }
+}
+
 void PutTransferredRecord(Transaction& state, const std::string& key, const std::string& value) {
-  if (const auto old_value = state.store().Get(key)) UpdateIndexes(state, key, *old_value, -1);
+  if (const auto old_value = state.store().Get(key)) UpdateNameIndexes(state, key, *old_value, -1);
   state.PutBytes(key, value);
-  UpdateIndexes(state, key, value, 1);
+  UpdateNameIndexes(state, key, value, 1);
   ScheduleExpiration(state, key, value);
 }
 
 void RemoveTransferredRecord(Transaction& state, const std::string& key) {
   const std::optional<std::string> value = state.store().Get(key);
   if (!value) return;
-  UpdateIndexes(state, key, *value, -1);
+  UpdateNameIndexes(state, key, *value, -1);
   RemoveChildren(state, key);
   state.Delete(key);
 }

@@ -42,6 +42,10 @@ void ScanNames(const Reader& state, const SlotSet& slots, bool with_children, si
 // Returns whether a scan at `cursor` has visited the name `key`.
 bool HasVisitedName(const proto::NameCursor& cursor, std::string_view key);
 
+// Adds a name to the counters and indexes (sign = 1), or removes it from them (sign = -1).
+void UpdateNameIndexes(Transaction& state, std::string_view key, std::string_view value,
+                       int64_t sign);
+
 // These store and remove a name or child of another group, with its counters and indexes. They
 // release no extent.
 void PutTransferredRecord(Transaction& state, const std::string& key, const std::string& value);

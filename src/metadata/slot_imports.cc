@@ -74,7 +74,7 @@ Response ApplyBatch(Transaction& state, const proto::ImportNamesRequest& request
   slots.mutable_incoming_moves()->DeleteSubrange(move_index, 1);
   state.AddSpaceDeltas(progress.space(), 1);
   progress.set_state(Response::COMPLETE);
-  state.Put(MakeKey(Table::kFinishedImport, request.move_id()), progress);
+  StoreImportResult(state, request.move_id(), progress);
   return progress;
 }
 
@@ -104,8 +104,8 @@ absl::StatusOr<Response> ImportNames(Transaction& state, const proto::ImportName
   RETURN_IF_ERROR(CheckImportRequest(state, request));
   const std::string finished_key = MakeKey(Table::kFinishedImport, request.move_id());
   if (auto finished = state.Find<Response>(finished_key)) {
-    // This also makes the root a witness of a cancellation.
-    if (finished->batch_id() != request.batch_id()) state.RequireCurrentRoot();
+    // The source repeats its request for this: the root becomes a witness of the result.
+    state.RequireCurrentRoot();
     return *std::move(finished);
   }
   proto::SlotState slots = LoadSlotState(state);
@@ -123,9 +123,7 @@ absl::StatusOr<Response> ImportNames(Transaction& state, const proto::ImportName
     CancelImports(state, slots, is_this_move);
     response.Clear();
     response.set_state(Response::CANCELLED);
-    state.Put(finished_key, response);
-    // The source applies this change, and so becomes a witness of the promise.
-    RecordRootChange(state, /*shared_keys=*/{});
+    StoreImportResult(state, request.move_id(), response);
   } else if (response.batch_id() != request.previous_batch_id()) {
     if (response.batch_id() != request.batch_id()) state.RequireCurrentRoot();
     return response;

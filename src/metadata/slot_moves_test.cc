@@ -489,6 +489,27 @@ TEST_F(SlotMovesTest, OnlySlotsWithoutAnOwnerCanBeAdopted) {
   EXPECT_FALSE(state().GetOwnedSlots().Overlaps(GetState(kOther).GetOwnedSlots()));
 }
 
+TEST_F(SlotMovesTest, AnAdoptionKeepsTheNamesThatHadBeenCopied) {
+  PutObject(key_);
+  StartRootMove();
+  CopyBatch();
+  SendBatch();
+  const MemoryKeyValueStore backup = other_;
+  FinishMove();
+  Settle();
+  Restore(kOther, backup);
+  Sync();
+  Settle();
+  proto::AdoptSlotsRequest adoption;
+  adoption.set_slots(LoadSlotMap(state()).unowned_slots());
+  CallIn(kOther, adoption);
+  Settle();
+  Sync();
+  Unfreeze();
+  ExpectConsistency();
+  EXPECT_EQ(LookUpIn(kOther, key_).outcome(), proto::OBJECT_OK);
+}
+
 TEST_F(SlotMovesTest, RefusesBadTargetsAndAnotherCluster) {
   proto::SetSlotTargetsRequest targets;
   targets.add_target_groups(kOther);

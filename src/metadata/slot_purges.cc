@@ -5,6 +5,8 @@
 
 #include "metadata/name_tables.h"
 #include "metadata/recovery.h"
+#include "metadata/root_changes.h"
+#include "metadata/slot_adoption.h"
 #include "metadata/slot_state.h"
 #include "metadata/slots.h"
 
@@ -50,28 +52,20 @@ void DropSupersededSlots(proto::SlotState& slots) {
   slots.clear_superseded_slots();
 }
 
-void PurgePage(Transaction& state, proto::SlotPurge& purge) {
-  std::vector<std::string> keys;
-  size_t value_bytes = 0;
-  ScanNames(state, SlotSet(purge.slots()), /*with_children=*/false, kMaxReadCount,
-            *purge.mutable_cursor(), [&](std::string_view key, std::string_view value) {
-              if (keys.size() == kMaxPurgedCount || value_bytes >= kMaxPurgedBytes) return false;
-              keys.emplace_back(key);
-              value_bytes += value.size();
-              return true;
-            });
-  for (const std::string& key : keys) {
-    if (state.written_bytes() > kMaxPurgedBytes) {
-      purge.clear_cursor();
-      purge.mutable_cursor()->set_key(key);
-      break;
-    }
-    RemoveTransferredRecord(state, key);
-  }
-  if (!purge.is_counted()) state.TakeSpaceDeltas();
+auto FindRunnablePurge(const Reader& state, const proto::SlotState& slots) {
+  return std::ranges::find_if(slots.purges(), [&](const proto::SlotPurge& purge) {
+    return purge.is_counted() || !state.AreDeletesFrozen();
+  });
 }
 
 }  // namespace
+
+void StoreImportResult(Transaction& state, std::string_view move_id,
+                       const proto::ImportNamesResponse& result) {
+  state.Put(MakeKey(Table::kFinishedImport, move_id), result);
+  // If this is the root, the source applies the change, and so becomes a witness of the result.
+  RecordRootChange(state, /*shared_keys=*/{});
+}
 
 void CancelImports(Transaction& state, proto::SlotState& slots,
                    absl::FunctionRef<bool(const proto::IncomingMove&)> is_selected) {
@@ -80,7 +74,7 @@ void CancelImports(Transaction& state, proto::SlotState& slots,
     if (!is_selected(move)) continue;
     proto::ImportNamesResponse cancelled;
     cancelled.set_state(proto::ImportNamesResponse::CANCELLED);
-    state.Put(MakeKey(Table::kFinishedImport, move.move_id()), cancelled);
+    StoreImportResult(state, move.move_id(), cancelled);
     slots.add_purges()->set_slots(move.slots());
     slots.mutable_incoming_moves()->DeleteSubrange(index, 1);
   }
@@ -99,9 +93,31 @@ void TrimNameChanges(Transaction& state) {
   state.Put(kChangeLogStartKey, position);
 }
 
+void VisitNamePage(Transaction& state, proto::SlotPurge& scan,
+                   absl::FunctionRef<void(const std::string& key)> visit) {
+  std::vector<std::string> keys;
+  size_t value_bytes = 0;
+  ScanNames(state, SlotSet(scan.slots()), /*with_children=*/false, kMaxReadCount,
+            *scan.mutable_cursor(), [&](std::string_view key, std::string_view value) {
+              if (keys.size() == kMaxPurgedCount || value_bytes >= kMaxPurgedBytes) return false;
+              keys.emplace_back(key);
+              value_bytes += value.size();
+              return true;
+            });
+  for (const std::string& key : keys) {
+    if (state.written_bytes() > kMaxPurgedBytes) {
+      scan.clear_cursor();
+      scan.mutable_cursor()->set_key(key);
+      break;
+    }
+    visit(key);
+  }
+}
+
 bool IsPurgeDue(const Reader& state) {
   const auto slots = state.GetOrDefault<proto::SlotState>(kSlotStateKey);
-  return !slots.purges().empty() || MayDropSupersededSlots(state, slots) ||
+  return FindRunnablePurge(state, slots) != slots.purges().end() || !slots.adoptions().empty() ||
+         MayDropSupersededSlots(state, slots) ||
          std::ranges::any_of(slots.incoming_moves(),
                              [&](const auto& move) { return PrecedesRecovery(state, move); }) ||
          GetChangeLogStart(state) <
@@ -113,9 +129,16 @@ absl::Status PurgeNames(Transaction& state) {
   proto::SlotState slots = LoadSlotState(state);
   CancelImports(state, slots, [&](const auto& move) { return PrecedesRecovery(state, move); });
   if (MayDropSupersededSlots(state, slots)) DropSupersededSlots(slots);
-  if (slots.purges().empty()) return absl::OkStatus();
-  PurgePage(state, *slots.mutable_purges(0));
-  if (slots.purges(0).cursor().is_finished()) slots.mutable_purges()->DeleteSubrange(0, 1);
+  const auto index = static_cast<int>(FindRunnablePurge(state, slots) - slots.purges().begin());
+  if (!slots.adoptions().empty()) {
+    ContinueAdoption(state, slots);
+  } else if (index < slots.purges_size()) {
+    proto::SlotPurge& purge = *slots.mutable_purges(index);
+    VisitNamePage(state, purge,
+                  [&](const std::string& key) { RemoveTransferredRecord(state, key); });
+    if (!purge.is_counted()) state.TakeSpaceDeltas();
+    if (purge.cursor().is_finished()) slots.mutable_purges()->DeleteSubrange(index, 1);
+  }
   StoreSlotState(state, slots);
   return absl::OkStatus();
 }

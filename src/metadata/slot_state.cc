@@ -27,9 +27,7 @@ void StoreSlotState(Transaction& state, proto::SlotState& slots) {
   if (state.GetGroup() == kRootGroup) {
     SetSupersededSlots(state, UpdateSlotMap(state, MakeSlotClaims(slots)), slots);
   }
-  const SlotSet superseded(slots.superseded_slots());
-  const SlotSet owned = SlotSet::Select(
-      [&](SlotIndex slot) { return claimed.Contains(slot) && !superseded.Contains(slot); });
+  const SlotSet owned = Subtract(claimed, SlotSet(slots.superseded_slots()));
   // Every lookup reads this key, and would run again after each write of it.
   if (owned != state.GetOwnedSlots()) state.PutBytes(std::string(kOwnedSlotsKey), owned.Encode());
   state.Put(kSlotStateKey, slots);
@@ -75,6 +73,7 @@ bool AreSlotsUnused(const proto::SlotState& state, const SlotSet& slots) {
   const auto overlaps = [&](const auto& record) { return slots.Overlaps(SlotSet(record.slots())); };
   return !slots.Overlaps(GetClaimedSlots(state)) &&
          std::ranges::none_of(state.purges(), overlaps) &&
+         std::ranges::none_of(state.adoptions(), overlaps) &&
          std::ranges::none_of(state.incoming_moves(), overlaps);
 }
 
@@ -105,6 +104,9 @@ proto::SlotMoveStatus GetSlotMoveStatus(const Reader& state) {
   for (const proto::IncomingMove& move : slots.incoming_moves()) {
     status.set_incoming_slot_count(status.incoming_slot_count() + SlotSet(move.slots()).size());
   }
+  for (const proto::SlotPurge& adoption : slots.adoptions()) {
+    status.set_incoming_slot_count(status.incoming_slot_count() + SlotSet(adoption.slots()).size());
+  }
   for (const proto::SlotPurge& purge : slots.purges()) {
     status.set_purged_slot_count(status.purged_slot_count() + SlotSet(purge.slots()).size());
   }
@@ -129,33 +131,6 @@ absl::StatusOr<proto::SlotMap> GetSlotMap(const Reader& state,
     }
   }
   return map;
-}
-
-// The claim has the lowest generation and counts as superseded, so it has no effect unless the root
-// knows no other.
-absl::StatusOr<proto::MetaAck> AdoptSlots(Transaction& state,
-                                          const proto::AdoptSlotsRequest& request) {
-  RETURN_IF_ERROR(CheckSlotSet(request.slots()));
-  if (!state.AreDeletesFrozen() || !state.Contains(kOwnedSlotsKey)) {
-    return absl::FailedPreconditionError(
-        "slots can be adopted only after a recovery of a cluster with several metadata groups");
-  }
-  proto::SlotState slots = LoadSlotState(state);
-  const SlotSet requested(request.slots());
-  const SlotSet claimed = GetClaimedSlots(slots);
-  const SlotSet added = SlotSet::Select(
-      [&](SlotIndex slot) { return requested.Contains(slot) && !claimed.Contains(slot); });
-  if (!AreSlotsUnused(slots, added)) {
-    return absl::UnavailableError("the group has yet to purge earlier names of these slots");
-  }
-  added.ForEach([&](SlotIndex slot) {
-    GetSlotValue(*slots.mutable_generations(), slot) = kFirstSlotGeneration;
-    GetSlotValue(*slots.mutable_successor_groups(), slot) = kRootGroup;
-  });
-  slots.set_superseded_slots(SlotSet(slots.superseded_slots()).Unite(added).Encode());
-  slots.set_adopted_slots(SlotSet(slots.adopted_slots()).Unite(added).Encode());
-  StoreSlotState(state, slots);
-  return proto::MetaAck();
 }
 
 }  // namespace stripeline::metadata

@@ -18,6 +18,11 @@ proto::SlotState LoadSlotState(const Reader& state);
 // Also updates the owned slots and, in the root, the slot map.
 void StoreSlotState(Transaction& state, proto::SlotState& slots);
 
+inline SlotSet Subtract(const SlotSet& slots, const SlotSet& excluded) {
+  return SlotSet::Select(
+      [&](SlotIndex slot) { return slots.Contains(slot) && !excluded.Contains(slot); });
+}
+
 SlotSet GetClaimedSlots(const proto::SlotState& slots);
 proto::SlotClaims MakeSlotClaims(const proto::SlotState& slots);
 

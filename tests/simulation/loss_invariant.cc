@@ -145,9 +145,15 @@ bool LossInvariant::MayBeUnreadable(const std::string& etag) const {
          });
 }
 
-bool LossInvariant::IsNeeded(const Object& object) const {
+bool LossInvariant::IsNeeded(const std::string& etag, const Object& object) const {
   if (object.is_deleted || object.may_be_aborted) return false;
-  return object.is_listed ||
+  // The purge of superseded names removes objects without deleting them.
+  const auto is_still_listed = [&] {
+    const auto listed =
+        metadata::FindObject(world_.GetKeyOwner(kBucket, object.key).state(), kBucket, object.key);
+    return listed && listed->etag() == etag;
+  };
+  return (world_.has_moves ? is_still_listed() : object.is_listed) ||
          world_.timeline.now() < *world_.first_rollback_time + world_.quarantine_duration;
 }
 
@@ -205,7 +211,7 @@ void LossInvariant::CheckDeletion(NodeId node, const std::string& copy_id) {
   const Lengths decodable_before = AddDecodableBlocks(before);
   const Lengths decodable_after = AddDecodableBlocks(after);
   for (const auto& [etag, object] : objects_) {
-    if (!IsNeeded(object)) continue;
+    if (!IsNeeded(etag, object)) continue;
     for (const proto::Extent& extent : object.extents) {
       const bool loses_file = ContainsExtent(extent, before) && !ContainsExtent(extent, after);
       const bool loses_stripe =

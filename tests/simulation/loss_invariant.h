@@ -63,7 +63,7 @@ class LossInvariant {
   };
   using Lengths = std::map<std::string, uint64_t>;  // By block ID.
 
-  bool IsNeeded(const Object& object) const;
+  bool IsNeeded(const std::string& etag, const Object& object) const;
   // For RecordRollback in a schedule with moves, where any group may have the object's name.
   void UpdateMovedObject(const MetaServer& meta, const std::string& etag, Object& object) const;
   bool IsExposed(const Object& object) const {

@@ -16,6 +16,7 @@ namespace {
 
 using metadata::MakeKey;
 using metadata::Reader;
+using metadata::Subtract;
 using metadata::Table;
 
 constexpr Duration kMaxPause = 1s;
@@ -37,11 +38,6 @@ std::map<std::string, std::string> ListNames(const Reader& state, const SlotSet&
     return add_record(key, value);
   });
   return names;
-}
-
-SlotSet Subtract(const SlotSet& slots, const SlotSet& excluded) {
-  return SlotSet::Select(
-      [&](SlotIndex slot) { return slots.Contains(slot) && !excluded.Contains(slot); });
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ DEFAULT_SEED_COUNT = 200
 ROLLBACK_SEED_DIVISOR = 2  # These schedules are longer.
 GROUP_SEED_DIVISOR = 10
 LIFECYCLE_SEED_DIVISOR = 50
+LIFECYCLE_SEED_DIVISOR = 25
+MOVE_SEED_DIVISOR = 50
 MAX_BUG_SEED = 3000
 THREAD_COUNT = min(os.cpu_count() or 1, 16)
 EXPECTED_EVENTS = [
@@ -79,6 +81,14 @@ EXPECTED_GROUP_ROLLBACK_EVENTS = [
     "restore",
     "loss_detected",
     "unfreeze",
+]
+EXPECTED_MOVE_EVENTS = [
+    "move_completed",
+    "move_cancelled",
+    "part_moved",
+    "fault_at_change_of_owner",
+    "fault_at_batch",
+    "ApplyReleasesRequest",
 ]
 
 
