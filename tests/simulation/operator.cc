@@ -132,6 +132,8 @@ Task<bool> Operator::RunFsck() {
   for (const auto& [kind, count] : context.report.problem_counts) world_.Count("fsck_" + kind);
   if (!status.ok() || context.report.are_deletes_frozen) co_return false;
   if (was_frozen) world_.Count("unfreeze");
+  // Only a check after the freeze drops the lost blocks that no object uses.
+  if (was_frozen && world_.has_moves) co_return false;
   co_return context.options.scope == FsckScope::kFull &&
       !context.report.problem_counts.contains(kUnreadableObject);
 }

@@ -19,7 +19,6 @@ DEFAULT_SEED_COUNT = 200
 ROLLBACK_SEED_DIVISOR = 2  # These schedules are longer.
 GROUP_SEED_DIVISOR = 10
 LIFECYCLE_SEED_DIVISOR = 50
-LIFECYCLE_SEED_DIVISOR = 25
 MOVE_SEED_DIVISOR = 50
 MAX_BUG_SEED = 3000
 THREAD_COUNT = min(os.cpu_count() or 1, 16)
@@ -124,21 +123,30 @@ def test_fault_schedules_keep_every_invariant_and_converge(has_rollbacks: bool) 
         assert [event for event in expected_events if event_counts[event] == 0] == []
 
 
-@pytest.mark.parametrize("has_rollbacks", [False, True], ids=["faults", "rollbacks"])
-def test_fault_schedules_with_several_metadata_groups(has_rollbacks: bool) -> None:
+@pytest.mark.parametrize(
+    "options, seed_divisor, expected_events",
+    [
+        ([], GROUP_SEED_DIVISOR, EXPECTED_GROUP_EVENTS),
+        (["--rollbacks"], GROUP_SEED_DIVISOR, EXPECTED_GROUP_ROLLBACK_EVENTS),
+        (["--moves"], MOVE_SEED_DIVISOR, EXPECTED_MOVE_EVENTS),
+        (["--moves", "--rollbacks"], MOVE_SEED_DIVISOR, ["move_completed", "unfreeze"]),
+    ],
+    ids=["faults", "rollbacks", "moves", "moves-and-rollbacks"],
+)
+def test_fault_schedules_with_several_metadata_groups(
+    options: list[str], seed_divisor: int, expected_events: list[str]
+) -> None:
     first_seed = int(os.environ.get("STRIPELINE_SIMULATION_FIRST_SEED", 1))
     seed_count = int(os.environ.get("STRIPELINE_SIMULATION_SEED_COUNT", DEFAULT_SEED_COUNT))
-    options = ["--rollbacks"] if has_rollbacks else []
     event_counts: Counter[str] = Counter()
     for group_count in [2, 3]:
-        seeds = range(first_seed, first_seed + seed_count // GROUP_SEED_DIVISOR)
+        seeds = range(first_seed, first_seed + seed_count // seed_divisor)
         outcomes = run_schedules(seeds, "--groups", str(group_count), *options)
         for outcome in outcomes.values():
             event_counts.update(outcome["event_counts"])
         violations = {seed: item["violation"] for seed, item in outcomes.items()}
         assert {seed: text for seed, text in violations.items() if text} == {}, f"{group_count=}"
     if seed_count >= DEFAULT_SEED_COUNT:
-        expected_events = EXPECTED_GROUP_ROLLBACK_EVENTS if has_rollbacks else EXPECTED_GROUP_EVENTS
         assert [event for event in expected_events if event_counts[event] == 0] == []
 
 
@@ -207,9 +215,26 @@ def test_planted_bug_across_groups_is_caught(bug: str, expected_violation: str) 
     verify_first_violation(expected_violation, "--groups", "2", "--bug", bug)
 
 
-def verify_first_violation(expected_violation: str, *options: str) -> None:
-    for first_seed in range(1, MAX_BUG_SEED, THREAD_COUNT):
-        outcomes = run_schedules(range(first_seed, first_seed + THREAD_COUNT), *options)
+@pytest.mark.parametrize(
+    "bug, expected_violation",
+    [
+        ("drop-last-batch", "a move has changed names"),
+        ("apply-batch-out-of-order", "a move has changed names|no convergence"),
+        ("take-back-complete-move", "two owners"),
+        ("ignore-slot-coverage", "listing|bucket"),
+        ("drop-foreign-releases", "owner"),
+    ],
+)
+def test_planted_bug_in_a_move_is_caught(bug: str, expected_violation: str) -> None:
+    options = ["--groups", "2", "--moves", "--bug", bug]
+    verify_first_violation(expected_violation, *options, batch_size=2)
+
+
+def verify_first_violation(
+    expected_violation: str, *options: str, batch_size: int = THREAD_COUNT
+) -> None:
+    for first_seed in range(1, MAX_BUG_SEED, batch_size):
+        outcomes = run_schedules(range(first_seed, first_seed + batch_size), *options)
         for seed, outcome in outcomes.items():
             if outcome["violation"]:
                 assert re.search(expected_violation, outcome["violation"]), f"seed={seed}"
