@@ -87,7 +87,11 @@ bool BeginImport(Transaction& state, const proto::ImportNamesRequest& request,
     return move.source_group() == request.source_group() ||
            new_slots.Overlaps(SlotSet(move.slots()));
   });
-  if (!AreSlotsUnused(slots, new_slots)) return false;
+  // The slots can return before this group has ended their move, and so has queued their purge.
+  const auto outgoing = state.GetOrDefault<proto::OutgoingMove>(kOutgoingMoveKey);
+  if (!AreSlotsUnused(slots, new_slots) || new_slots.Overlaps(SlotSet(outgoing.slots()))) {
+    return false;
+  }
   proto::IncomingMove& move = *slots.add_incoming_moves();
   move.set_move_id(request.move_id());
   move.set_source_group(request.source_group());

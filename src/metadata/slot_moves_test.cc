@@ -329,6 +329,22 @@ TEST_F(SlotMovesTest, ARedirectedRequestHasNoEffectOnceTheSlotIsBack) {
   EXPECT_FALSE(other_.Get(MakeObjectKey(kBucket, key_)));
 }
 
+TEST_F(SlotMovesTest, SlotsReturnOnlyAfterTheirPurge) {
+  PutObject(key_);
+  StartRootMove();
+  ASSERT_EQ(HandOver(), absl::OkStatus());
+  const Import completion = SendBatch();
+  SetTargets(MakeEvenSlotMap(1));
+  ASSERT_EQ(RunStep(kOther, StartMove), absl::OkStatus());
+  const proto::ImportNamesRequest first_batch = MakeImportRequest(
+      GetState(kOther), GetState(kOther).Get<proto::OutgoingMove>(kOutgoingMoveKey));
+  EXPECT_EQ(CallIn(kRootGroup, first_batch).batch_id(), "");
+  EndRootMove(completion);
+  EXPECT_EQ(CallIn(kRootGroup, first_batch).batch_id(), "");
+  Settle();
+  EXPECT_EQ(CallIn(kRootGroup, first_batch).batch_id(), first_batch.batch_id());
+}
+
 TEST_F(SlotMovesTest, HoldsAReleaseUntilTheDestinationHasAppliedALaterBatch) {
   const std::string block_id = PutObject(key_).block_id();
   StartRootMove();
