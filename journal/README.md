@@ -84,6 +84,9 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Repair delay, maintenance and rebalancing](repair-delay.md)
 - [Compaction](compaction.md)
 - [Layouts that are cheap to repair](repair-layouts.md)
+- [Slow racks hold their share](slow-rack-fill.md)
+- [Draining by decoding](drain-by-decoding.md)
+- [Hot replicas](hot-replicas.md)
 - [The damage table](damage-table.md)
 - [Urgent repair uses the links](urgent-repair.md)
 - [Reconcile by digests](inventory-digests.md)

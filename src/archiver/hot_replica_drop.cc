@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/bucket_summary.h"
+
 namespace stripeline {
 namespace {
 
@@ -15,12 +17,12 @@ constexpr Duration kMinNightlyUnreadTime = 1h;
 bool IsNightly(const proto::JobRecord& job) { return job.deadline_ms() != 0; }
 
 // A nightly job covers every block, whichever job or rule has archived it. The keys of a packed
-// block are not known, so any prefix matches it.
+// block and the buckets of a shared one are not known, so any match.
 bool IsSelected(const proto::JobRecord& job, const proto::BlockRecord& block) {
   const proto::ArchiveSelection& selection = job.selection();
   return IsNightly(job) ||
          (block.written_at_unix_ms() <= job.started_ms() - selection.older_than_ms() &&
-          (selection.bucket().empty() || block.bucket() == selection.bucket()) &&
+          (selection.bucket().empty() || IsShared(block) || block.bucket() == selection.bucket()) &&
           (block.is_packed() || block.key().starts_with(selection.prefix())));
 }
 

@@ -172,7 +172,9 @@ absl::Status PublishUpdate(Transaction& state, const proto::CommitCompactionRequ
   for (const proto::BlockRecord& block : data_blocks) {
     proto::VerifiedCopy& piece = *commit.add_pieces();
     piece.set_block_id(block.block_id());
-    if (!block.copies().empty()) piece.set_copy_id(block.copies(0).copy_id());
+    for (const proto::BlockCopy& copy : block.copies()) {
+      if (copy.state() == proto::COPY_LIVE) piece.set_copy_id(copy.copy_id());
+    }
   }
   for (const proto::ShortenedBlock& entry : request.blocks()) {
     *commit.mutable_pieces(static_cast<int>(entry.piece_index())) = entry.copies(0);

@@ -12,7 +12,7 @@ namespace {
 
 // A slow rack asks for one piece of a stripe for each step by which it is emptier than the cluster.
 constexpr double kMinUsageGap = 0.01;
-constexpr double kUsageGapPerPiece = 0.015;
+constexpr double kUsageGapPerPiece = 0.01;
 // Of the stripes that the loss of a rack hits.
 constexpr double kLostPiecesPerStripe = 2.6;
 // Slow uplinks, at half their rate, may be the bottleneck of a rebuild that is shorter than the

@@ -13,6 +13,8 @@ constexpr size_t kNodeSampleCount = 3;
 // In mean prices, for a parity that makes its stripe's repairs more expensive. Forbidding that
 // costs a job 1% of its time and doubles its rate changes. See journal/repair-layouts.md.
 constexpr double kScatteringSurcharge = 1;
+// A second such parity adds a crossing to nearly every repair. See journal/slow-rack-fill.md.
+constexpr int kMaxCostlyPieceCount = 1;
 
 // Returns the pieces of the stripe with the reroutes so far, except the parity that `flow`
 // delivers.
@@ -193,7 +195,10 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
       continue;
     }
     if (!layout->IsAsGoodAs(rack, planned_rack)) {
-      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack) continue;
+      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack ||
+          layout->CountCostlyPieces(rack) > (getenv("PLACER_C") ? atoi(getenv("PLACER_C")) : kMaxCostlyPieceCount)) {
+        continue;
+      }
       to_rack.surcharge += kScatteringSurcharge * empty.rate * context_.pricer->mean_price();
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);

@@ -252,7 +252,11 @@ void Invariants::CheckBlock(const Reader& after, const std::optional<proto::Bloc
     if (copy.state() == proto::COPY_LIVE) live_nodes.insert(copy.node_id());
     const proto::BlockCopy* old_copy =
         old_block ? FindBlockCopy(*old_block, copy.node_id(), copy.copy_id()) : nullptr;
-    if (old_block && old_copy == nullptr && IsStriped(*old_block) == IsStriped(block))
+    if (copy.is_hot() && old_copy == nullptr) world_.Count("hot_replica_added");
+    if (old_copy != nullptr && old_copy->is_hot() && !copy.is_hot())
+      world_.Count(copy.state() == proto::COPY_LIVE ? "hot_replica_adopted" : "hot_replica_ended");
+    if (old_block && old_copy == nullptr && !copy.is_hot() &&
+        IsStriped(*old_block) == IsStriped(block))
       world_.Count(IsStriped(block) ? "piece_rebuilt" : "replica_copied");
     if (old_copy != nullptr && old_copy->state() == proto::COPY_SPARE &&
         copy.state() == proto::COPY_LIVE)
@@ -331,7 +335,7 @@ std::string Invariants::FindUnfinishedGroupWork(const Reader& state, bool is_rem
   const bool is_archived =
       space.replicated_block_count() <= kMaxUnarchivedBlocks || is_remainder_excused;
   if (space.spare_copy_count() + space.damaged_copy_count() + space.tombstoned_copy_count() +
-              space.pending_copy_count() >
+              space.pending_copy_count() + space.hot_copy_count() >
           0 ||
       !is_archived) {
     return "copies are not settled: " + space.ShortDebugString();

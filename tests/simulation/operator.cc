@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
 #include "client/archiver_client.h"
 #include "client/placement_options.h"
+#include "coding/reed_solomon.h"
 #include "maintenance/fsck.h"
+#include "metadata/hot_replicas.h"
 #include "metadata/name_tables.h"
 #include "metadata/object_codec.h"
 #include "metadata/policy.h"
@@ -23,6 +26,7 @@ using metadata::Table;
 constexpr Duration kUploadExpiry = 5s;
 // By then every process runs again, and the last restore has ended.
 constexpr Duration kLastCheckDelay = 10s;
+constexpr double kPopularBlockProbability = 0.1;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ bool Operator::has_recovery_work() const {
 
 void Operator::OnStart() {
   Spawn(StartJobsForever());
+  Spawn(ReportPopularBlocks());
   if (!world_.has_rollbacks && !world_.has_moves) return;
   for (const auto& meta : world_.metas) Spawn(ExpireUploadsForever(*meta));
   if (world_.has_rollbacks) Spawn(RecoverForever());
@@ -46,6 +51,30 @@ Task<void> Operator::StartJobsForever() {
     proto::StartJobRequest request;
     request.set_job_id(RawId::Generate().ToBytes());
     (co_await client.Call<proto::StartJobResponse>(request)).IgnoreError();
+  }
+}
+
+// Stands for more reads of some archived blocks than a schedule could make.
+Task<void> Operator::ReportPopularBlocks() {
+  // A late message may refer to this after the faults.
+  MetaGroups& groups = *new MetaGroups(executor(), nullptr, world_.config);
+  while (timeline().now() < world_.fault_end_time) {
+    co_await SleepBetween(500ms, 3s);
+    for (const auto& meta : world_.metas) {
+      proto::ReportReadsRequest request;
+      for (const auto& block : meta->state().List<proto::BlockRecord>(MakeKey(Table::kBlock))) {
+        if (!LacksHotReplicas(block) || block.piece_index() >= kDataPieceCount ||
+            !timeline().DrawChance(kPopularBlockProbability)) {
+          continue;
+        }
+        proto::ReportReadsRequest::Read& read = *request.add_reads();
+        read.set_block_id(block.block_id());
+        read.set_read_bytes(kGiB);
+        read.set_archived_length(block.length());
+      }
+      if (request.reads().empty()) continue;
+      (co_await groups.group(meta->group()).Call(std::move(request))).IgnoreError();
+    }
   }
 }
 

@@ -16,6 +16,7 @@ class Operator final : public Process {
  private:
   void OnStart() override;
   Task<void> StartJobsForever();
+  Task<void> ReportPopularBlocks();
   Task<void> ExpireUploadsForever(MetaServer& meta);
   Task<void> RecoverForever();
   void DeleteRevivedObjects(MetaServer& meta);
