@@ -13,8 +13,6 @@ constexpr size_t kNodeSampleCount = 3;
 // In mean prices, for a parity that makes its stripe's repairs more expensive. Forbidding that
 // costs a job 1% of its time and doubles its rate changes. See journal/repair-layouts.md.
 constexpr double kScatteringSurcharge = 1;
-// A second such parity adds a crossing to nearly every repair. See journal/slow-rack-fill.md.
-constexpr int kMaxCostlyPieceCount = 1;
 
 // Returns the pieces of the stripe with the reroutes so far, except the parity that `flow`
 // delivers.
@@ -176,8 +174,11 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
   std::optional<StripeLayout> layout;
   // The racks of the kept replicas come first: there the parity does not scatter the stripe.
   absl::InlinedVector<RackId, kStripeBlockCount + kMaxRackSampleCount> racks;
+  // Decodes skip such a block, so they cannot also skip a parity. See journal/slow-rack-fill.md.
+  bool keeps_slow_block = false;
   for (const KeptReplica& kept : candidate.plan.kept) {
     const RackId rack = topology.rack_of(kept.node);
+    keeps_slow_block |= IsSlowRack(topology, rack);
     if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
   }
   for (size_t count = 0; count < std::min(open_racks_.size(), kMaxRackSampleCount); ++count) {
@@ -195,10 +196,7 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
       continue;
     }
     if (!layout->IsAsGoodAs(rack, planned_rack)) {
-      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack ||
-          layout->CountCostlyPieces(rack) > (getenv("PLACER_C") ? atoi(getenv("PLACER_C")) : kMaxCostlyPieceCount)) {
-        continue;
-      }
+      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack || keeps_slow_block) continue;
       to_rack.surcharge += kScatteringSurcharge * empty.rate * context_.pricer->mean_price();
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);

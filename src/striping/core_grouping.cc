@@ -30,7 +30,7 @@ constexpr std::array kPairLengthRatios = {1.1, 1.2};
 // What two core racks keep of a stripe in the layout 3+3+3+3+2.
 constexpr size_t kUnpairedBlockCount = 4;
 
-// If a stripe with two fast cores cannot keep all blocks that have a slow replica, it gets this
+// If a stripe with two fast cores can hardly keep all blocks that have a slow replica, it gets this
 // many fewer than it has slots for. The others form stripes with a slow second core.
 constexpr double kFreeCoreSlotCount = 2;
 constexpr double kMaxSlowBlockCount = 3;
@@ -71,7 +71,7 @@ class PartnerAssignment {
     }
     const auto slot_count =
         static_cast<double>(CountCoreSlots(input, {.source = source, .partner = source}));
-    if (kStripeBlockCount * core_bound_count <= slot_count * block_count) return;
+    if (kStripeBlockCount * core_bound_count <= (slot_count - 1) * block_count) return;
     // The first slow piece replaces the one that a slow second core would have.
     const double slow_count =
         std::clamp(input.options().slow_piece_count - 1, 0.0, kMaxSlowBlockCount);
