@@ -61,7 +61,7 @@ TEST_F(SlowRackFillTest, ReadBlocksStayOnFastNodes) {
 }
 
 TEST_F(SlowRackFillTest, TheLimitRisesForSmallRacksAndForNearlyFullOnes) {
-  SetUsage(32 * kMiB, 0.5, 0.2);
+  SetUsage(8 * kMiB, 0.5, 0.2);
   EXPECT_EQ(CountSlowPieces(), 4);
   SetUsage(kLargeCapacity, 0.9, 0.2);
   EXPECT_EQ(CountSlowPieces(), 4);

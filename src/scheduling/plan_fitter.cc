@@ -178,7 +178,8 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
   bool keeps_slow_block = false;
   for (const KeptReplica& kept : candidate.plan.kept) {
     const RackId rack = topology.rack_of(kept.node);
-    keeps_slow_block |= IsSlowRack(topology, rack);
+    keeps_slow_block |=
+        context_.options->keeps_rack_margin.value_or(false) && IsSlowRack(topology, rack);
     if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
   }
   for (size_t count = 0; count < std::min(open_racks_.size(), kMaxRackSampleCount); ++count) {
