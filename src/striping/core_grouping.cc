@@ -30,9 +30,9 @@ constexpr std::array kPairLengthRatios = {1.1, 1.2};
 // What two core racks keep of a stripe in the layout 3+3+3+3+2.
 constexpr size_t kUnpairedBlockCount = 4;
 
-// If stripes with two fast cores could hardly keep all blocks that have a slow replica, those get
-// this fraction of the core slots. The others form stripes with a slow second core.
-constexpr double kCoreBoundSlotFraction = 0.5;
+// If stripes with two fast cores could hardly keep all blocks that have a slow replica, this many
+// of their slots stay free of those. The others form stripes with a slow second core.
+constexpr double kFreeCoreSlotCount = 2;
 constexpr double kMaxSlowBlockCount = 3;
 
 constexpr size_t DivideRoundingUp(size_t count, size_t divisor) {
@@ -76,7 +76,7 @@ class PartnerAssignment {
     const double slow_count =
         std::clamp(input.options().slow_piece_count - 1, 0.0, kMaxSlowBlockCount);
     const double kept_fraction =
-        ((kCoreBoundSlotFraction * slot_count) + slow_count) / kStripeBlockCount;
+        (std::max(slot_count - kFreeCoreSlotCount, 0.0) + slow_count) / kStripeBlockCount;
     slow_core_fraction_ =
         std::max(1 - (kept_fraction * block_count / core_bound_count), 0.0) / (1 - kept_fraction);
   }

@@ -1,0 +1,1 @@
+# Slow racks hold their share
