@@ -10,7 +10,7 @@
 
 #include "archiver/nightly_window.h"
 #include "cli/command.h"
-#include "client/meta_groups.h"
+#include "cli/meta_connection.h"
 #include "client/meta_listings.h"
 #include "config/files.h"
 #include "packing/block_origin.h"
@@ -79,7 +79,8 @@ Task<absl::Status> ResolveStripeList(ClientContext& context, const SelectionFlag
   CO_ASSIGN_OR_RETURN(const std::string text,
                       ReadTextFile(flags.stripes_from, kMaxStripeListBytes));
   CO_ASSIGN_OR_RETURN(const auto stripes, ParseStripeList(text, flags.stripes_from));
-  MetaGroups meta(context.executor, context.tls, context.config);
+  MetaConnection connection(context);
+  MetaGroups& meta = connection.groups;
   absl::flat_hash_map<std::string, int> first_lines;
   for (const ListedStripe& listed : stripes) {
     // Ten objects of N blocks each make N stripes.

@@ -228,6 +228,9 @@ def test_a_destination_does_not_restore_alone_to_before_a_move(
 ) -> None:
     cluster, backup, objects = split_cluster(create_cluster)
     s3, bucket = cluster.create_s3_client(), archival.BUCKET
+    cluster.run("metadata", "rebalance", "--no-wait")
+    assert cluster.run_json("metadata", "rebalance", "--cancel")["state"] == "cancelled"
+    wait_until(lambda: not list_groups(cluster)[0]["move"], "the end of the move")
     cluster.run("metadata", "rebalance")
     kept_count = list_groups(cluster)[0]["object_count"]
     files = {Path(copy["file"]) for block in list_blocks(cluster) for copy in block["copies"]}
