@@ -25,3 +25,7 @@ The cause is not isolated. What is known:
 - With 60 gateways the median GET took 32 ms and the p99 over 650 ms, so one slow group or machine may have held most of the closed loop's requests.
 
 Next: report the rate and latency of each group, measure the tunnel's packet rate, and let a gateway send fewer, larger batches as a group's latency grows.
+
+## After splitting a loaded group
+
+**The question for separate machines:** does a split from one group to eight reach 6.5 times, how long does it pause a key, and are small lookup batches the cause of the missing GETs? On one shared machine, latency follows the other work on it.

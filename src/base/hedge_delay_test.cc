@@ -15,6 +15,15 @@ TEST(HedgeDelayTest, FollowsTheMedianAndIgnoresStalls) {
   EXPECT_EQ(delay.GetDelay(), 50ms);
 }
 
+TEST(HedgeDelayTest, ExceedsTheLatencyOfSaturatedServersAndThenFallsAgain) {
+  HedgeDelay delay(/*margin=*/1ms, /*max_delay=*/50ms, /*max_saturated_delay=*/4s);
+  EXPECT_EQ(delay.GetDelay(), 50ms);
+  for (int index = 0; index < 100; ++index) delay.RecordLatency(300ms);
+  EXPECT_GT(delay.GetDelay(), 500ms);
+  for (int index = 0; index < 100; ++index) delay.RecordLatency(4ms);
+  EXPECT_LT(delay.GetDelay(), 11ms);
+}
+
 TEST(HedgeDelayTest, AllowsOneEarlyHedgeInEightRequests) {
   HedgeDelay delay(/*margin=*/1ms, /*max_delay=*/50ms);
   int hedge_count = 0;

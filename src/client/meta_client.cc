@@ -23,6 +23,7 @@ namespace {
 // How long a member may take before the request also goes to another one.
 constexpr Duration kQueryHedgeMargin = 2ms;
 constexpr Duration kMaxQueryHedgeDelay = 50ms;
+constexpr Duration kMaxSaturatedHedgeDelay = 4s;
 constexpr Duration kWriterHedgeDelay = 300ms;
 constexpr Duration kScanHedgeDelay = 1s;
 
@@ -368,7 +369,7 @@ class MetaClient::Router : public std::enable_shared_from_this<Router> {
   size_t next_member_;
   std::optional<size_t> relay_;
   TimePoint next_relay_time_;
-  HedgeDelay query_hedge_delay_{kQueryHedgeMargin, kMaxQueryHedgeDelay};
+  HedgeDelay query_hedge_delay_{kQueryHedgeMargin, kMaxQueryHedgeDelay, kMaxSaturatedHedgeDelay};
   Semaphore query_retry_budget_{kMaxRetryingCallCount};
   Semaphore writer_retry_budget_{kMaxRetryingCallCount};
   std::shared_ptr<KnownMark> known_mark_ = std::make_shared<KnownMark>();

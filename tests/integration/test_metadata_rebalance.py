@@ -1,6 +1,7 @@
 """Metadata groups are added to a cluster, and take over slots, while it serves."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -13,7 +14,7 @@ from support import archival
 from support.backups import create_backup, wait_for_fsck_report
 from support.checked_load import run_checked_load
 from support.cluster import Cluster, list_group_voters, run_stripeline, wait_until
-from support.meta_groups import add_groups, get_id_group, restore_group
+from support.meta_groups import add_groups, get_id_group, get_key_group, restore_group
 from support.monitoring import wait_for_writer
 from support.objects import upload_objects, verify_objects
 from support.raw_s3 import RawS3Client
@@ -38,6 +39,11 @@ def list_groups(cluster: Cluster) -> list[dict[str, Any]]:
     return groups
 
 
+def is_moved(key: str) -> bool:
+    """A group gives its highest slots away."""
+    return get_key_group(archival.BUCKET, key, 4096) >= 2048
+
+
 def list_keys(s3: Any, bucket: str) -> list[str]:
     pages = s3.get_paginator("list_objects_v2").paginate(Bucket=bucket)
     return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
@@ -60,8 +66,9 @@ def test_a_serving_cluster_grows_without_a_restart(
         objects[upload["Key"]] = os.urandom(70_000)
         upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
         etags.append(s3.upload_part(**upload, PartNumber=1, Body=objects[upload["Key"]])["ETag"])
-    # Each has dedicated blocks before the move, and most a packed remainder after it.
-    bodies = {f"stream{index}": os.urandom(640 * KIB + 997 * index) for index in range(6)}
+    # Each has dedicated blocks before the move, and every other one a packed remainder after it.
+    keys = itertools.islice((key for key in map("stream{}".format, range(99)) if is_moved(key)), 4)
+    bodies = {key: os.urandom(2048 * KIB + index % 2) for index, key in enumerate(keys)}
     puts = [
         StreamingPut(RawS3Client(cluster), f"/{bucket}/{key}", body) for key, body in bodies.items()
     ]
