@@ -8,7 +8,7 @@ than the gateway or the node. Every thread woke for one message and ran it on co
 ## Design
 
 `LookupObjectsRequest` carries up to 32 lookups, which share an RPC, a read quorum and a snapshot. Lookups that arrive soon after a batch has left
-share the next, and wait at most 1 ms; the first version had [one batch in flight](#the-cost-on-an-idle-machine). A batch is sent after each of its lookups arrived, so they stay linearizable. The worker
+share the next, and wait at most 1 ms, or [half a long round trip](scaling-of-groups.md#hedges-kept-a-group-saturated); the first version had [one batch in flight](#the-cost-on-an-idle-machine). A batch is sent after each of its lookups arrived, so they stay linearizable. The worker
 that finds nothing in flight sends for all; an idle gateway changes no thread. It needs cluster version 3.
 
 Reasoned, not built: a batch for each worker is an eighth of the size; a thread for lookups adds two switches at low load; sending everything to

@@ -9,8 +9,8 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/meta_connection.h"
 #include "cli/upgrade_check.h"
-#include "client/meta_groups.h"
 #include "metadata/bucket_usage.h"
 
 namespace stripeline {
@@ -93,7 +93,8 @@ void PrintAsTable(const Usage& usage) {
 }
 
 Task<absl::Status> ShowUsage(ClientContext& context, std::string bucket) {
-  MetaGroups meta(context.executor, context.tls, context.config);
+  MetaConnection connection(context);
+  MetaGroups& meta = connection.groups;
   CO_RETURN_IF_ERROR(co_await CheckClusterIsUpgraded(context, meta.root(), "`usage`"));
   CO_ASSIGN_OR_RETURN(const Usage usage, co_await FetchUsage(meta, bucket));
   (context.is_json ? PrintAsJson : PrintAsTable)(usage);

@@ -25,9 +25,24 @@ struct RecordCheck {
   GroupId group = kRootGroup;  // That lists the objects.
 };
 
-bool AreAllCopiesDamaged(const proto::BlockRecord& block) {
-  return std::ranges::count(block.copies(), proto::COPY_DAMAGED, &proto::BlockCopy::state) ==
-         block.copies_size();
+// Draining a node that is down is the operator's statement that it is lost.
+bool AreAllCopiesLost(const ClusterViewWatcher& cluster, const proto::BlockRecord& block) {
+  return std::ranges::all_of(block.copies(), [&](const proto::BlockCopy& copy) {
+    const NodeId node = copy.node_id();
+    return copy.state() == proto::COPY_DAMAGED ||
+           (node < cluster.topology().node_count() && !cluster.status(node).alive() &&
+            cluster.node(node).mode() != proto::NODE_ACTIVE);
+  });
+}
+
+// Adds the data blocks of an unreadable `group` that no returning node could make readable.
+void AddLostBlocks(FsckContext& context, const ProtectionGroup& group) {
+  const auto is_lost = [&](const auto& block) { return AreAllCopiesLost(context.cluster, block); };
+  if (group.stripe && std::ranges::count_if(group.blocks, is_lost) <= kParityPieceCount) return;
+  for (const proto::BlockRecord& block : group.blocks) {
+    if (!block.deleted() && block.piece_index() < kDataPieceCount && is_lost(block))
+      context.lost_block_ids.insert(block.block_id());
+  }
 }
 
 Task<void> CheckMargin(RecordCheck& check, const ProtectionGroup& group) {
@@ -41,12 +56,7 @@ Task<void> CheckMargin(RecordCheck& check, const ProtectionGroup& group) {
                     absl::CHexEscape(group.blocks.front().key()), "\"");
   }
   check.report.AddProblem((margin < 0 ? "unreadable_" : "degraded_") + unit, detail);
-  for (const proto::BlockRecord& block : group.blocks) {
-    if (margin < 0 && !block.deleted() && block.piece_index() < kDataPieceCount &&
-        AreAllCopiesDamaged(block)) {
-      check.context.lost_block_ids.insert(block.block_id());
-    }
-  }
+  if (margin < 0) AddLostBlocks(check.context, group);
 }
 
 absl::Status CheckPlacement(const RecordCheck& check, const ProtectionGroup& group) {
@@ -187,7 +197,7 @@ Task<absl::Status> CheckExtents(RecordCheck& check, const std::string& bucket,
   CO_ASSIGN_OR_RETURN(const ByteRanges stored_ranges, DecodeRanges(block.live_runs()));
   // By the offsets of extents. Empty if the block is unknown.
   const ByteRanges live_ranges = OriginMap::FromBlock(block.block()).MapFromStored(stored_ranges);
-  if (AreAllCopiesDamaged(block.block()))
+  if (AreAllCopiesLost(check.context.cluster, block.block()))
     check.context.used_damaged_block_ids.insert(block.block().block_id());
   bool is_unreadable = false;
   if (!live_ranges.empty()) {
