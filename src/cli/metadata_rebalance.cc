@@ -147,6 +147,7 @@ class Rebalance {
     }
     const GroupHealth health = co_await ProbeGroups(connection_.groups, connection_.cluster.view());
     std::vector<std::string> steps;
+    steps.reserve(health.size());
     for (GroupId group = 0; group < group_count(); ++group) {
       steps.push_back(health[group].ok() ? DescribeMove(group, health[group]->moves())
                                          : absl::StrCat("group ", group, ", which is down"));

@@ -109,6 +109,7 @@ class MetaGroups {
   Task<std::vector<absl::StatusOr<MetaResponseOf<Request>>>> CallAll(
       const Request& request, Duration timeout = kDefaultMetaTimeout) {
     std::vector<Task<absl::StatusOr<MetaResponseOf<Request>>>> calls;
+    calls.reserve(group_count());
     for (GroupId id = 0; id < group_count(); ++id)
       calls.push_back(group(id).Call(request, timeout));
     return WhenAll(std::move(calls));

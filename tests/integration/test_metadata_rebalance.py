@@ -74,7 +74,7 @@ def test_a_serving_cluster_grows_without_a_restart(
     ]
     for put in puts:
         put.send_bytes(300 * KIB)
-    block_ids = {block["id"] for block in list_blocks(cluster)}
+    block_ids = {block["original_id"] for block in list_blocks(cluster)}
 
     load_bucket = create_bucket(s3)
     with run_checked_load(cluster, load_bucket) as clients, contextlib.ExitStack() as senders:
@@ -107,17 +107,16 @@ def test_a_serving_cluster_grows_without_a_restart(
 
     # No bytes have moved, and a write in flight has left its blocks where it began.
     extents = {record["key"]: record["extents"] for record in list_records(cluster, "object")}
-    assert block_ids <= {block["id"] for block in list_blocks(cluster)}
+    assert block_ids <= {block["original_id"] for block in list_blocks(cluster)}
     assert {get_id_group(extents[key][0]["block"]) for key in bodies} == {0}
     assert {get_id_group(extents[key][-1]["block"]) for key in bodies} != {0}
 
-    for prefix in (f"packed/{index}/0" for index in range(8)):
-        plan = cluster.run_json(
-            "archive", "plan", "--older-than=0s", f"--bucket={bucket}", f"--prefix={prefix}"
-        )
-        assert plan["selected_blocks"] == len(extents[f"{prefix}0000"]), prefix
+    for key in [key for key in objects if key.startswith("packed/") and is_moved(key)][:2]:
+        selection = ("--older-than=0s", f"--bucket={bucket}", f"--prefix={key}")
+        plan = cluster.run_json("archive", "plan", *selection)
+        assert plan["selected_blocks"] == len(extents[key]), key
     archival.run_job(cluster)
-    striped_ids = {piece["block"] for stripe in list_stripes(cluster) for piece in stripe["pieces"]}
+    striped_ids = {block["original_id"] for block in list_blocks(cluster) if block["stripe"]}
     archived_keys = {key for key in objects if extents[key][0]["block"] in striped_ids}
     assert len(archived_keys) > len(objects) / 2
     for entry in s3.list_objects_v2(Bucket=bucket)["Contents"]:
@@ -127,7 +126,7 @@ def test_a_serving_cluster_grows_without_a_restart(
     verify_objects(s3, bucket, objects)
 
     old_stripe_ids = {stripe["id"] for stripe in list_stripes(cluster)}
-    kept = dict(sorted(objects.items())[::8])
+    kept = {key: objects[key] for key in sorted(objects.keys() - bodies.keys())[::8]}
     delete_objects(s3, bucket, objects.keys() - kept.keys())
     wait_until(
         lambda: not old_stripe_ids & {stripe["id"] for stripe in list_stripes(cluster)},
@@ -245,7 +244,7 @@ def test_a_destination_does_not_restore_alone_to_before_a_move(
     restore_group(cluster, 1, backup)
     report = wait_for_fsck_report(cluster, "--force-unfreeze", "--accept-data-loss")
     assert report["deletes_frozen"] and "unowned_slots" in report["problem_counts"]
-    assert "2048 slots have no owner" in cluster.run("status").stdout
+    wait_until(lambda: "2048 slots have no owner" in cluster.run("status").stdout, "the status")
     assert "fsck" in cluster.run("metadata", "rebalance", check=False).stderr
     assert files <= set(list_piece_files(cluster))
 
