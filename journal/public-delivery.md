@@ -58,3 +58,41 @@ A `starts-with` on `Content-Type` checks each comma-separated type, since a brow
 A cache that passes signatures on would serve a private object to the next client, so the recipe strips the query and `Authorization`.
 With `slice`, an empty object answers 416, which the recipe repeats without a range. Responses without `Origin` carry `Vary` too;
 otherwise a cached `<img>` response breaks a later `fetch`.
+
+## Upgrades
+
+The first version left the check of the cluster version to the metadata writer, and fell back to the old query on `UNIMPLEMENTED`. A trial beside 0.2.1's
+metas failed on both counts: the old writer stored a put-only key that an old gateway would take for a full one, and the client retries `UNIMPLEMENTED` until
+its timeout, so presigned URLs got 503. The command and the gateway now read the cluster version themselves.
+
+## Checks
+
+ceph/s3-tests: 258 of 725 passed at af7c7f7b and 338 afterwards, and none that passed fails. The two new fuzzers ran 760,000 and 2,050,000 inputs
+under ASan and UBSan without a finding.
+
+## Cost to signed requests
+
+A signed request without `Origin` never uses the bucket cache; it pays for the check of `Host` and for its bucket's counters. The gateway's instructions for one request of 4 KiB,
+from `callgrind` with one connection, three runs of 1,000. Both commits also contain the routing to moved slots and other work, which these figures include.
+
+| Thousands | af7c7f7b | 7973c555 |
+|---|---|---|
+| GET | 243 to 246 | 249 to 252 (+2.2%) |
+| PUT | 448 to 451 | 452 to 456 (+1.0%) |
+
+`compare_s3.py` on 32 otherwise idle cores and tmpfs, six alternating runs, in requests/s: the median, then the range. 75a2238e also has lifecycle rules, shared blocks and other lookup batches.
+Its sixth run waited 56 s for the host's CPUs, and is the low end of each range but the first.
+
+| Row | af7c7f7b | 75a2238e | Change |
+|---|---|---|---|
+| PUT 4 KiB | 4,003; 3,400 to 4,112 | 3,750; 3,463 to 4,020 | -6% |
+| PUT 4 KiB, one connection | 271; 244 to 301 | 251; 157 to 275 | -7% |
+| PUT 4 MiB | 368; 357 to 376 | 365; 233 to 376 | -1% |
+| GET 4 KiB | 17,448; 15,151 to 18,152 | 20,097; 9,387 to 20,669 | +15% |
+| GET 4 KiB, one connection | 1,195; 1,127 to 1,287 | 1,136; 796 to 1,235 | -5% |
+| GET 4 MiB | 1,081; 1,042 to 1,098 | 1,046; 785 to 1,079 | -3% |
+
+The goal of at most 3% is not shown for small PUTs: each lower median lies within the earlier range, but even the best runs have 4% more gateway CPU time and 3% more in the metas.
+In a profile of the gateway and the writer, the functions named for buckets and usage have about 0.2% of the samples, without their share of RocksDB and the allocator; the rest was not attributed.
+
+On a loaded machine, a form of 256 MiB took 1.6 to 2.0 s and a PUT 1.6 to 1.9 s. With 5,000 buckets, `usage` took 0.12 s and a scrape 12 ms.

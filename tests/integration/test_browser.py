@@ -170,7 +170,9 @@ def describe_routes(cluster: Cluster) -> dict[str, Any]:
 
 def test_page_uploads_shows_and_seeks(create_cluster, tmp_path: Path) -> None:
     settings = '[cluster]\nmax_block_size = "256KiB"'
-    cluster = create_cluster(rack_count=5, nodes_per_rack=4, pack_objects=False, settings=settings)
+    cluster = create_cluster(
+        rack_count=5, meta_group_count=1, pack_objects=False, settings=settings
+    )
     s3 = cluster.create_s3_client()
     s3.create_bucket(Bucket=BUCKET)
     video = encode_video(tmp_path / "video.webm")

@@ -14,6 +14,7 @@ from support import archival
 from support.backups import create_backup, wait_for_fsck_report
 from support.checked_load import run_checked_load
 from support.cluster import Cluster, list_group_voters, run_stripeline, wait_until
+from support.delivery import get_usage
 from support.meta_groups import add_groups, get_id_group, get_key_group, restore_group
 from support.monitoring import wait_for_writer
 from support.objects import upload_objects, verify_objects
@@ -168,6 +169,9 @@ def test_a_rebalance_resumes_after_crashes(create_cluster: ClusterFactory) -> No
         result = cluster.run_json("metadata", "rebalance")
     assert [group["slot_count"] for group in result["metadata_groups"]] == [1366, 1365, 1365]
     assert list_keys(s3, bucket) == sorted(objects)
+    wait_until(lambda: get_usage(cluster, bucket)["complete"], "exact usage")
+    usage = get_usage(cluster, bucket)
+    assert (usage["objects"], usage["bytes"]) == (len(objects), sum(map(len, objects.values())))
     verify_objects(s3, bucket, objects)
     wait_until(lambda: wait_for_fsck_report(cluster)["ok"], "fsck passes")
 
