@@ -122,6 +122,7 @@ def main() -> None:
     parser.add_argument("--size-mib", type=int, default=1024)
     parser.add_argument("--racks", type=int, default=12)
     parser.add_argument("--nodes-per-rack", type=int, default=5)
+    parser.add_argument("--uplink", default="10Gbit/s")
     parser.add_argument("--rounds", type=int)
     parser.add_argument("--max-block-size", default="256KiB")
     parser.add_argument("--setting", action="append", default=[], help="a line of [maintenance]")
@@ -134,6 +135,7 @@ def main() -> None:
             rack_count=arguments.racks,
             nodes_per_rack=arguments.nodes_per_rack,
             node_link="25Gbit/s",
+            uplink=arguments.uplink,
             settings="\n".join(settings),
         )
         try:

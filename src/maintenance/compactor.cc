@@ -118,6 +118,7 @@ Task<absl::Status> Compactor::ReuseSlots(std::vector<proto::StripeRecord>& recor
     co_return absl::OkStatus();
   }
   std::vector<std::string> stripe_ids;
+  stripe_ids.reserve(records.size());
   for (const proto::StripeRecord& record : records) stripe_ids.push_back(record.stripe_id());
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto stripes, co_await LookupStripeGroups(meta_, stripe_ids));

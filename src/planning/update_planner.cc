@@ -14,6 +14,7 @@ namespace {
 NodeId ChooseEncoder(const std::array<StoredBlock, kStripeParityCount>& parities,
                      std::span<const SlotChange> changes, const Topology& topology) {
   std::vector<NodeId> nodes;
+  nodes.reserve(parities.size() + changes.size());
   for (const StoredBlock& parity : parities) nodes.push_back(parity.node);
   for (const SlotChange& change : changes) nodes.push_back(change.old_block.node);
   const auto get_uplink_time = [&](NodeId encoder) {

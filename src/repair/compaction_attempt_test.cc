@@ -62,6 +62,7 @@ class CompactionTest : public MetadataTest {
 
   PlanResult RunPlan(const Plan& plan, const PlanBindings& bindings) {
     std::vector<std::string_view> sources;
+    sources.reserve(bindings.inputs.size());
     for (const InputBinding& input : bindings.inputs) {
       sources.emplace_back(payloads_.at(input.block_id.ToBytes()));
     }
