@@ -83,6 +83,7 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [Repair and compaction](repair.md)
 - [Repair delay, maintenance and rebalancing](repair-delay.md)
 - [Compaction](compaction.md)
+- [Slot reuse, merged blocks and the order of compaction](slot-reuse.md)
 - [Layouts that are cheap to repair](repair-layouts.md)
 - [Slow racks hold their share](slow-rack-fill.md)
 - [Draining by decoding](drain-by-decoding.md)

@@ -1,5 +1,7 @@
 # Compaction
 
+This is the design of version 0.2. [Slot reuse](slot-reuse.md) has what changed since.
+
 ## Problem
 
 Version 0.1.0 compacted a half-deleted stripe by giving its blocks three replicas and archiving them again. Deleting 20%

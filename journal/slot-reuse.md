@@ -29,7 +29,22 @@ Merges mix lengths, so a window takes only as many as add 2% of padding. They ne
 
 ## What each part gains
 
-REAL
+`benchmarks/compaction.py` on 60 real nodes of a busy machine, with blocks of 256 KiB. Means of the second half of the rounds; one run for each seed. Every run read all bytes back.
+
+| Media mix, 1 GiB | Seeds | Footprint | Between racks per deleted byte | Rewritten |
+|---|---|---|---|---|
+| Before (af7c7f7b), at 0.2 | 1, 2, 3 | 1.534, 1.520, 1.533 | 2.45, 2.41, 2.45 | 2.36, 2.33, 2.37 |
+| Slot reuse, at 0.2 (69e2303c) | 1 | 1.511 | 1.89 | 0.88 |
+| Also merges and larger windows | 1 | 1.508 | 2.01 | 1.10 |
+| **That at 0.15** | 1, 2, 3 | 1.491, 1.481, 1.493 | 2.46, 2.67, 2.49 | 1.56, 1.54, 1.51 |
+
+| Small objects, 256 MiB, seed 1 | Footprint | Between racks per deleted byte | Stripes, from 129 | With four pieces in a rack |
+|---|---|---|---|---|
+| Before, at 0.2 | 1.580 | 3.32 | 284 | 53% |
+| Now, at 0.2 | 1.563 | 3.54 | 178 | None |
+| **Now, at 0.15** | 1.518 | 4.63 | 171 | None |
+
+With declared uplinks of 10 Mbit/s, a round sent 0.90 MiB/s between racks with archival's idle share, and 0.41 with `repair_share = 0.2`. The order by gain was measured only in [the timeline](timeline.md#candidates), together with that share.
 
 From a model that was not kept: the product's policy and planners on blocks of 64 MiB, without link limits, one seed. Means of the second half of the rounds.
 
@@ -58,6 +73,18 @@ The worst case's frontier, with 400 stripes and 3% deleted in a round:
 
 The default is 0.15, because 0.2 ends the media year at 1.50 without any margin. Where links cannot afford it, the order by gain moves along that frontier by itself; see [the timeline](timeline.md#candidates).
 
+## With filled slow racks
+
+The timeline of Julebrook's year, now also with [a piece of each stripe in a slow rack](slow-rack-fill.md); one seed:
+
+| Scenario | At 0.15 | At 0.2 | At 0.2, without that fill |
+|---|---|---|---|
+| photos-and-videos: footprint; traffic | 1.464; 1.92 | 1.466; 2.00 | 1.466; 1.92 |
+| small-objects | **3.04; 0.13, full on day 248** | 3.04; 0.19 | 1.76; 1.64 |
+
+The worst case is now far worse. The likely cause, which was not confirmed: the slow piece is a data block, so every rewrite of its stripe waits for a slow uplink.
+Archival should leave only dedicated blocks there while compaction is behind. That is not built.
+
 ## Costs
 
 - A regrouped stripe is five pairs of blocks, and no longer has four pieces in a rack, as half of them had. That takes 1.12 crossings a byte in place of 1.06.
@@ -69,7 +96,7 @@ The default is 0.15, because 0.2 ends the media year at 1.50 without any margin.
 
 | Attempt | Result |
 |---|---|
-| Reusing the slots of packed blocks too, and pairing blocks within 20% of each other's length (95008ea9^^) | Small objects on real processes: 1.66 at 3.8 crossings, against 1.58 at 3.3 before. Such stripes are regrouped soon anyway, and pairs added padding. Now only dedicated blocks count, and pairs stay within 10%. |
+| Reusing the slots of packed blocks too, and pairing blocks within 20% of each other's length (69e2303c) | Small objects on real processes: 1.66 at 3.8 crossings, against 1.58 at 3.3 before. Such stripes are regrouped soon anyway, and pairs added padding. Now only dedicated blocks count, and pairs stay within 10%. |
 | Any due stripe may give some of its blocks (95008ea9) | At thresholds of 0.17 and 0.25 the model never ended: a donor became a recipient and got blocks back. Now only a stripe that can never receive donates in part. |
 | Filling slots before regrouping, without a limit | One slot took one of ten blocks, and the other nine got three replicas. |
 

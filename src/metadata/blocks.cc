@@ -139,10 +139,12 @@ void NoteDeleteTime(Record& record, int64_t unix_ms) {
   }
 }
 
-// A block that a restore has created from one file lacks replicas without having damaged ones.
+// A block that a restore has created from one file lacks replicas without having damaged ones. So
+// does a piece whose damaged copy was adopted again, as a spare.
 bool NeedsRepair(const proto::BlockRecord& block) {
   return CountBlockCopies(block, proto::COPY_DAMAGED) > 0 ||
-         (!block.copies().empty() && block.copies_size() < GetRequiredCopyCount(block));
+         (!block.copies().empty() &&
+          CountBlockCopies(block, proto::COPY_LIVE) < GetRequiredCopyCount(block));
 }
 
 void UpdateIndexes(Transaction& state, const proto::BlockRecord& before, proto::BlockRecord& after,

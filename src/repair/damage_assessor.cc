@@ -13,7 +13,8 @@ namespace {
 size_t GetRequiredCount(bool is_piece) { return is_piece ? 1 : kLiveReplicaCount; }
 
 bool IsDamaged(std::span<const CopyPlacement> copies, bool is_piece) {
-  return copies.size() < GetRequiredCount(is_piece) ||
+  return std::cmp_less(std::ranges::count(copies, proto::COPY_LIVE, &CopyPlacement::state),
+                       GetRequiredCount(is_piece)) ||
          std::ranges::count(copies, proto::COPY_DAMAGED, &CopyPlacement::state) > 0;
 }
 

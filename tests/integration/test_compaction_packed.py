@@ -99,14 +99,21 @@ def test_overlapping_windows_replace_the_due_stripes(create_cluster) -> None:
 
 
 def test_short_blocks_are_merged(create_cluster) -> None:
-    cluster = create_cluster(settings=SETTINGS)
-    objects = archival.upload_blocks(cluster, [4 * KIB] * 1500)
+    cluster = create_cluster(settings=SETTINGS + "compaction_threshold = 0.6")
+    s3 = cluster.create_s3_client()
+    s3.create_bucket(Bucket=BUCKET)
+    # One connection fills one block after the other, so every block keeps a third of its objects.
+    objects = {f"{index:04d}": random.Random(index).randbytes(7000) for index in range(1120)}
+    for key, body in objects.items():
+        s3.put_object(Bucket=BUCKET, Key=key, Body=body)
     archival.run_job(cluster)
     old_stripe_count = len(list_stripes(cluster))
-    delete_sample(cluster, BUCKET, objects, 0.7)
+    kept = {key: body for key, body in objects.items() if int(key) % 3 == 0}
+    delete_objects(s3, BUCKET, objects.keys() - kept.keys())
     wait_for_compaction(cluster)
-    assert len(list_stripes(cluster)) < 0.8 * old_stripe_count
-    verify_cluster(cluster, objects)
+    assert len(list_stripes(cluster)) < old_stripe_count
+    assert get_space(cluster)["replicated_block_count"] < 10
+    verify_cluster(cluster, kept)
 
 
 def test_a_stalled_download_follows_its_blocks(create_cluster) -> None:

@@ -225,6 +225,7 @@ class ConsistencyChecker {
       const auto stripe = state_.FindStripe(block.stripe_id());
       Expect(stripe && stripe->block_ids(static_cast<int>(block.piece_index())) == block.block_id(),
              "a piece is not in its stripe");
+      if (FindLiveCopy(block) == nullptr) ExpectKey(Table::kDamaged, block.block_id());
       Count(is_parity ? "parity_bytes" : "archived_bytes", block.length());
       Count("deleted_archived_bytes", GetDeletedBytes(block));
     }
