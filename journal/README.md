@@ -62,6 +62,9 @@ of its time; [docs/](../docs) describes today's. The notes on single bugs have [
 - [What the gateway assumes about S3](s3-assumptions.md)
 - [One view and one connection pool in a gateway](gateway-shared-state.md)
 - [Why blocks were short](full-blocks.md)
+- [Blocks that quiet buckets share](shared-blocks.md)
+- [Packers in the workers](worker-packers.md)
+- [Migration: archival without a job](migration.md)
 - [The read tail on stalling machines](read-tail.md)
 - [Read latency beside a job on 2,400 nodes](reads-at-full-size.md)
 - [Batched lookups, and the cost of a request](batched-lookups.md)

@@ -34,9 +34,12 @@ GatewayMetrics::GatewayMetrics(const MetricFactory& factory)
       decoded_reads(factory.AddCounter("decoded_reads_total",
                                        "Reads decoded from ten other pieces of a stripe")),
       bad_copies(factory.AddCounter("bad_copies_total", "Reads of corrupt copies")),
-      replaced_replicas(factory.AddCounter(
-          "replaced_replicas_total",
-          "Appends repeated in a new block because a replica failed or lagged")) {}
+      replaced_replicas(
+          factory.AddCounter("replaced_replicas_total",
+                             "Appends repeated in a new block because a replica failed or lagged")),
+      delayed_uploads(
+          factory.AddCounter("delayed_uploads_total",
+                             "STANDARD_IA uploads that waited for the archival of earlier ones")) {}
 
 void RequestRecorder::RecordRequest(std::string_view operation, int status_code,
                                     Duration duration) {

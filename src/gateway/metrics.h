@@ -27,6 +27,7 @@ struct GatewayMetrics {
   prometheus::Counter& decoded_reads;
   prometheus::Counter& bad_copies;
   prometheus::Counter& replaced_replicas;
+  prometheus::Counter& delayed_uploads;
 
  private:
   explicit GatewayMetrics(const MetricFactory& factory);

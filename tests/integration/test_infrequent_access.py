@@ -1,12 +1,13 @@
 """Uploads with the storage class STANDARD_IA, and their archival without a job."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from support.archival import get_share, run_job, upload_blocks
 from support.cluster import DEFAULT_META_GROUP_COUNT, Cluster, wait_until
 from support.objects import verify_objects
-from support.s3 import KIB, MIB, read_object
+from support.s3 import KIB, MIB, get_gateway_metric, read_object
 from support.storage import get_space, list_blocks, list_records
 
 CLASS = {"StorageClass": "STANDARD_IA"}
@@ -75,5 +76,33 @@ def test_backlog_is_archived_without_a_job_and_yields_to_one(
     wait_until(lambda: get_space(cluster)["backlog_block_count"] <= max_count, "the backlog")
     assert set(list_classes(s3, "hot").values()) == {"STANDARD"}
     assert len(cluster.run_json("archive", "list")["jobs"]) == 1
+    verify_objects(s3, "cold", cold)
+    verify_objects(s3, "hot", hot)
+
+
+def test_uploads_wait_for_archival_and_leave_room_for_others(
+    create_cluster: Callable[..., Cluster]
+) -> None:
+    # The nodes have 72 MiB besides their reserve, and three replicas would take 90.
+    cluster = create_cluster(
+        rack_count=8, nodes_per_rack=2, node_settings='capacity = "5MiB"', pack_objects=False
+    )
+    cold = {f"object-{index}": bytes([index]) * 256 * KIB for index in range(120)}
+    # On an overloaded machine, the archivers may start after an upload's timeout.
+    s3 = cluster.create_s3_client(retries={"max_attempts": 20, "mode": "standard"})
+    s3.create_bucket(Bucket="cold")
+    cluster.stop("archiver0", "archiver1")
+    with ThreadPoolExecutor(4) as pool:
+        uploads = [
+            pool.submit(s3.put_object, Bucket="cold", Key=key, Body=body, **CLASS)
+            for key, body in cold.items()
+        ]
+        wait_until(lambda: get_gateway_metric(cluster, "delayed_uploads_total"), "a delayed upload")
+        hot = upload_blocks(cluster, [256 * KIB] * 4, "hot")
+        assert not all(upload.done() for upload in uploads)
+        cluster.start()
+        for upload in uploads:
+            upload.result()
+    assert "with free space" not in cluster.read_log("gateway0")
     verify_objects(s3, "cold", cold)
     verify_objects(s3, "hot", hot)

@@ -51,7 +51,7 @@ RUNS = {
         "writer_failover_s"
     ),
     "metadata_traffic.sh c 5000 '--get-clients 8 --gateways 2 --seconds 1'": r'"per_s":[1-9]',
-    "migration.py --size-mib 60 --capacity-factor 2.5": r'"footprint": 1\.',
+    "migration.py --size-mib 10 --capacity-factor 100": '"round_count": [1-9]',
     "overload.py --clients 12 --rate 60 --object-size 999 --cold-mib 10 --seconds 3 1 1": (
         "recovery_s"
     ),

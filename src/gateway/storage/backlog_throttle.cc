@@ -26,7 +26,7 @@ Task<absl::StatusOr<BacklogThrottle::Ticket>> BacklogThrottle::AdmitUpload(uint6
 
 Task<absl::StatusOr<BacklogThrottle::Ticket>> BacklogThrottle::WaitForSpace(uint64_t size) {
   const Semaphore::Permit lock = co_await queue_lock_.Acquire();
-  for (;; co_await Sleep(kPollInterval)) {
+  for (bool is_counted = false;; co_await Sleep(kPollInterval)) {
     const Topology& topology = cluster_.watcher().topology();
     const proto::SpaceCounters& space = cluster_.watcher().view().space();
     const uint64_t free_bytes = SumFreeBytes(topology);
@@ -45,6 +45,7 @@ Task<absl::StatusOr<BacklogThrottle::Ticket>> BacklogThrottle::WaitForSpace(uint
     if (topology.node_count() < kStripePieceCount || (unreported_bytes_ == 0 && !can_free_space)) {
       break;
     }
+    if (can_free_space && !std::exchange(is_counted, true)) delayed_uploads_.Increment();
     if (!std::exchange(is_blocked_, true) || !can_free_space ||
         headroom_bytes > last_headroom_bytes_) {
       progress_time_ = now;

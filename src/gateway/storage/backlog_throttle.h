@@ -1,5 +1,7 @@
 #pragma once
 
+#include <prometheus/counter.h>
+
 #include <cstdint>
 #include <memory>
 
@@ -17,8 +19,12 @@ class BacklogThrottle {
   using Ticket = std::shared_ptr<void>;
 
   // It runs on the main event loop, and must outlive all loops.
-  BacklogThrottle(ClusterMonitor& cluster, MetaGroups& meta, size_t gateway_count)
-      : cluster_(cluster), meta_(meta), gateway_count_(gateway_count) {}
+  BacklogThrottle(ClusterMonitor& cluster, MetaGroups& meta, size_t gateway_count,
+                  prometheus::Counter& delayed_uploads)
+      : cluster_(cluster),
+        meta_(meta),
+        gateway_count_(gateway_count),
+        delayed_uploads_(delayed_uploads) {}
 
   // Returns once an upload of `size` bytes may start, in the order of the calls. Fails with
   // ResourceExhausted if archival has stopped freeing space. For any loop.
@@ -31,6 +37,7 @@ class BacklogThrottle {
   ClusterMonitor& cluster_;
   MetaGroups& meta_;
   const size_t gateway_count_;
+  prometheus::Counter& delayed_uploads_;
   Semaphore queue_lock_{1};
   uint64_t unreported_bytes_ = 0;  // Of the admitted uploads that the cluster view may lack.
   // When the wait has begun, or the headroom has last grown.

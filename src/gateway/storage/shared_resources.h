@@ -49,7 +49,7 @@ struct SharedResources {
   ReadReporter reporter{main_executor, meta};
   std::vector<LookupBatcher> lookup_batchers = std::vector<LookupBatcher>(kMaxGroupCount);
   WritePool write_pool{main_executor, meta};
-  BacklogThrottle backlog_throttle{cluster, meta, config.gateways.size()};
+  BacklogThrottle backlog_throttle{cluster, meta, config.gateways.size(), metrics.delayed_uploads};
   BucketCounter bucket_counter;
   LocationCache location_cache;
   ForeignBlockCache foreign_block_cache;
