@@ -51,3 +51,9 @@ send queue, which keeps plaintext for resuming, and into an output's run.
 
 On slow links, wakeups take over. A write of 57 KB costs four `epoll_wait`, two `timerfd_settime`, three `TCP_INFO` samples and almost four context switches, and the event loop is
 over a fifth of the profile. Fewer and longer frames would help; that is a trade against the [pacer's allowance](pacing.md).
+
+## The limits in use
+
+A task's buffers do not depend on the block size. From half of `task_memory` on, new tasks get smaller ones; at the limit they are refused,
+and their stripes planned again. Flows also keep their unacknowledged bytes, and 1 MiB or more in the receiver's socket. Customer writes hold at most 32 MiB plus one
+request per connection, and read responses 4 MiB per connection, or one larger response.

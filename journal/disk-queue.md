@@ -124,3 +124,14 @@ folding it. A customer's range takes one access (three in format 1), through the
 
 A virtual disk stalls at its provider's limit. If background reads sleep too long and customers have read in the last 5 s, the queue spaces out
 background requests, at most to 16 ms plus 100 MB/s each. The spacing decays within about a minute.
+
+## The rules in use
+
+A hard disk thus has one background request in flight, and a read waits for that one at most. A write counts until the platter can
+have taken it, even if the drive's cache answers sooner. Within a class the oldest task goes first.
+
+Archival is charged the measured or the declared time of its requests, whichever is more. In a 5 s window it can exceed its share by 8%
+and one request. A request that hangs delays the next by 5 s at most.
+
+A customer's copy goes to a random disk, weighted by free space. A parity or a repaired copy goes to the disk with the least work of running
+tasks for its free space.

@@ -111,6 +111,9 @@ A node's disks are one more resource, with `disk_share` of their time. `LinkLedg
 The control reserve (`control_reserve.cc`) follows the stripe rate and the rack's size: about 1% of the cap for blocks of 512 KiB, and
 at most 15%. The leader's own links reserve up to half of their cap. Together with [the pacer](../docs/pacing.md), this keeps every 1 s window under the cap.
 
+Capacity is reused only after its sender has stopped or has confirmed a lower rate. If a cap is too low for one stripe, the job waits and its status names the link. New pieces reserve their disk space
+from admission until commit.
+
 ## A lowered share
 
 After `set-share`, no lease extends beyond 2 s until its node has confirmed the new rates. An attempt whose frames no longer fit a cap is planned again.

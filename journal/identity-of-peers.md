@@ -13,3 +13,10 @@ Comparing host strings finds two nodes on one machine only if both use the same 
 abstract Unix socket named after its cluster and role, which a second one on that machine cannot. A lock file needs a
 directory that all of them share and can write, and survives a crash. Containers with their own network namespaces are
 not detected; the lab relies on that.
+
+## Directories and locks of a node
+
+A node gives its configured directories mode 0700, and what it stores in any disk is private. A node without `disks` holds its
+process lock in `data_directory` and in `node.locks/NAME` beside the configuration file, and starts if it can take either.
+
+A copy of a machine does not displace a node that has started since the copy was made: it waits until that node is silent.

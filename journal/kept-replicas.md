@@ -68,3 +68,15 @@ Remote parities and moves now have one option for each of the cheapest racks, an
 
 The price is that 3.7 blocks of a lab-few-racks stripe stay on a slower rack, in place of 1.4. In the lab, with the
 [refinement](stripe-building.md#rack-slots), the job took 33 s on seed 11, and read p99 went from 11 ms to 17 ms.
+
+## The matching in use
+
+One min-cost matching places the kept replicas, the moves and the parities:
+
+| | |
+|---|---|
+| Always | 14 distinct live nodes, at most `max_pieces_per_rack` in a rack, parities in four racks; nothing on a draining node, nothing new on a full one |
+| Strong preference | A block stays on its fastest holder, the more so the more it is read |
+| Weaker | At most three pieces in a rack; five *main racks*; emptier nodes; a replica that a fold reads anyway |
+
+If a rack's slots run out, a busy block is moved rather than kept on a slower node, and so is any block where the links have slack.

@@ -30,3 +30,10 @@ takes a million blocks with unreported reads in one process.
 
 They only rank the replicas to keep, so they live in the writer's memory, for the 800,000 most read blocks. The replica that selects
 cold blocks asks for them, so an archiver of 0.2.1 still gets them. The effect of losing them in a failover is not measured.
+
+## The rule in use
+
+A block's record says until when it counts as read. A later read moves that time ahead of the present, by a quarter of the block's
+age and at most 12 h; an earlier one writes nothing. Both the gateway and the replica that served its lookup report a read within
+3 s, so the crash of either loses none. A process with unreported reads of over a million blocks reports that instead, and all
+existing blocks then count as read.

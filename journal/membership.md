@@ -27,6 +27,9 @@ archiver restarts every 20 s and fetches the whole exact table each time.
 The median gateway knew of a silent node 3.22 to 3.37 s after its last heartbeat, and the last one after 3.37 to 3.46 s. The
 design of 0.2.1 gives 3.25 and 3.5 s.
 
+`benchmarks/membership_scale.sh DIR` measures the idle writer. With 2,400 stub nodes and 300 stub gateways, on 32 overloaded cores, its event
+loop is 9% busy; with 10,000 and 20, 16%.
+
 ## The node table
 
 | Option | Why not, or why |

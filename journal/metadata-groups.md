@@ -159,3 +159,7 @@ I expected that a destination must also catch up with the source's changes befor
 A copy across groups stores an intent on its source key if the version is unchanged, and then commits at the destination. A writer that meets
 an intent first has the destination abort the copy, unless it has committed. The cost: while the destination's group is down, writes to that
 one source key wait. A deadline on the intent would end that wait, but would rest on clocks.
+
+## The copy of the root in use
+
+The groups copy the root's records four times a second, and before they refuse a request for lack of one.

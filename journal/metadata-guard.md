@@ -173,3 +173,12 @@ writer for 0.5 s calls it through other replicas.
 ## Restart loops
 
 From a voter's third restart, each within 90 s of a rejoin, it first waits 2 s, doubling up to 32 s.
+
+## The quorums in use
+
+| Quorum | Why it suffices |
+|---|---|
+| Three *verified* voters: running ever since they synced an entry | Their disks are current, and one has each acknowledged entry |
+| Five voters, three with data | At most two disks are damaged |
+| Four with data, if `require_all_voters = false` | They include two of each entry's three copies |
+| Five that have never had data | A new cluster |

@@ -41,3 +41,18 @@ Checked against the flag definitions in etcd's source; only 3.4.23 was run.
 To find gaps that 0.2.0 or 0.1.0 has recovered past, each replica computes a digest of a database of those versions in the background, when a generation starts, and serves meanwhile. One that agrees with three voters reports
 `state_verified`; one that differs from three stops. A replica that gets no usable checkpoint from the writer asks the other voters, and the sender of a corrupt one
 verifies its tables. A damaged replica writes the cause to `database-ID/DAMAGED`, and does not start while that exists.
+
+## The checks in use
+
+Each start, checkpoint, backup and restore first checks the `MANIFEST`, the retained log and the write-ahead logs, in a time that does not grow with the state.
+
+| Damage | Result |
+|---|---|
+| A lost flush or write-ahead log | Refused; an old disk if nothing follows |
+| A hole in the `MANIFEST`, or a corrupt `MEMBER` | Refused |
+| A hole in the write-ahead logs | The replay ends there: an old disk |
+| A corrupt table, found by a read or by the full check of a checkpoint, backup or restore | The replica stops |
+| A gap that 0.2.0 or 0.1.0 has recovered past | The replica stops |
+
+A damaged replica writes the cause to `database-ID/DAMAGED`, and does not start while that exists. To find such gaps, a replica compares a digest of a database
+of those versions with the voters', while it serves. If three agree it reports `state_verified`, and if three differ it stops.

@@ -89,3 +89,14 @@ When the head key stops changing, a member with every acknowledged entry takes o
 
 To read, any replica asks three members for their synced index, in one round for concurrent reads. It answers from a snapshot of acknowledged entries
 that has reached the highest; a lookup need not wait for entries that change none of its keys. After 50 ms it asks all voters, and uses the three lowest. Reads need neither etcd, the writer nor clocks.
+
+## Further metrics
+
+Names start with `stripeline_metadata_`.
+
+| Name | Meaning |
+|---|---|
+| `generation`, `synced_index`, `commit_index` | Log position |
+| `early_reads_total`, `read_conflicts_total` | Lookups that passed, and that waited for, entries in flight |
+| `entries_total`, `entry_bytes_total`, `checkpoints_installed_total` | Log traffic |
+| `transaction_seconds`, `etcd_append_seconds`, `snapshot_seconds` | Latency of a write, its etcd part and a read |

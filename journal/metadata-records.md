@@ -80,6 +80,12 @@ everything consumed so far lie. Those that the writer scans on its event loop ke
 timeout and the retention of results are equal on purpose: with 10 and 15 minutes, each scan of the
 expiry queue would have passed five minutes of markers before its first live entry.
 
+| What | Limit |
+|---|---|
+| Bytes written by one transaction | 12 MiB, which allows the largest PUT to replace the largest object |
+| Object records decoded by one transaction | 512 KiB, or one larger record; further keys go to the next transaction |
+| A query's wait for a thread or for memory | 2 s; then it is refused, and its client retries |
+
 ## Selecting cold blocks
 
 The index holds only replicated blocks, by write sequence, with their write time, so a selection reads
@@ -128,3 +134,12 @@ different wall clock cannot shorten a lease.
 | `Z` | upload ID | Aborted or completed uploads that still have parts to release, and whether they expired | Background release |
 | `E` | time, upload ID, bucket | The records of `C` | Expiry |
 | `D` | bucket | Deleted buckets that still have uploads | Background release |
+
+Tables that were added later:
+
+| Tables | List |
+|---|---|
+| `m` | The entries of `u` that are sealed and `STANDARD_IA`. Those of `u` also hold prefixes of their keys, or their buckets. |
+| `k` | Blocks with hot replicas |
+| `S` | The entries of `x` and `y` by gain and by age. Built in the background once the cluster version is 3. |
+| `8`, `9` | The queue of what lifecycle rules and retentions remove, and the cursors of its backfills |

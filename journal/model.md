@@ -116,3 +116,13 @@ another plan than the forecast's, was wrong: `simulate` gives 4.04 to 4.06 s on 
   0.14 s) but too short for 16,384 (0.45 s against 0.35), and stays.
 
 With both changes the forecast was within -2.9 to +2.2% of the lab's 3.70 to 3.89 s (seeds 43 to 48, five cores a run).
+
+## What is modelled
+
+| Modelled | How |
+|---|---|
+| Transfer | At the pace of its slowest flow, in wire bytes |
+| Latency | 0.3 s plus 3 µs a block to start, 30 ms to dispatch, 0.1 s to commit; at most 600 commits a second |
+| Reads and writes | A steady load with bursts, which lowers budgets and delays flows |
+| Deletes | Random blocks leave the batch |
+| Faults | Outages, slow links, full or failed disks and failovers. A throttled node's flows reach only that part of their rates. |

@@ -48,3 +48,8 @@ On a node, a GET of 4 KiB has a flat profile: no function has over 5%, and the d
 
 Each connection asked the resolver, on one thread for each event loop and outside the connect timeout. A process now has one cache with up to 32 lookups at a time. Only a name's first lookup
 delays a connection. It is repeated in the background at an age of 60 s, or after a failed connect, and a lookup that fails keeps the old addresses. A stale address is harmless, since the peer's certificate must have the expected name.
+
+## The priorities in use
+
+Threads that serve reads ask for a short time slice, so from Linux 6.12 on they preempt other work. Archival and repair run at
+[`task_priority`](../docs/configuration.md#node), on one event loop for each 1 GB/s sent and received. Their packets carry DSCP CS1; reads are least affected where switches serve it last.

@@ -156,6 +156,9 @@ and on full cores each waits. In `lab-node-bound` p99 is under 5 ms, so 1.2x all
 lookups add 1.4 ms at their own p99. Letting lookups skip log entries that change no object was not built: only 3% of
 them wait for a commit, typically for 0.4 ms.
 
+Notices are UDP datagrams of 20 bytes on the archival port, for which each node link reserves 2% of the uplink's cap. A node reads its rack's members
+from the configuration at its start, and exchanges none if its link is slower than the uplink. A lost notice costs only latency.
+
 ## Use of the grant
 
 Wire bytes over the integral of the granted rate:

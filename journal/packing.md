@@ -145,3 +145,20 @@ The one gateway machine that was sampled lost 12% to 44% of its CPU time to its 
 - A copy failed in one of eight runs of its test. Nodes that were paused for 3 s serve reads before `meta` has their next
   heartbeat, so the write found too few live nodes. A write now waits up to 3 s for nodes that are down.
 - Making packing the default of the test clusters showed no fault of the product. The tests that failed count blocks or files.
+
+## The thresholds in use
+
+A gateway fills one block per bucket, class and group. It uses
+more while 1 MiB or 64 uploads wait, or appends take over 100 ms, and some in each thread for a very busy bucket.
+
+A body is received whole before it is appended. A PUT returns 200 once three replicas have synced it and the block's new length is
+committed. If a replica lags 400 ms behind the fastest, the upload moves to another block, and the first continues once the replica catches up.
+
+Only sealed blocks are archived or repaired.
+
+| Sealed by | When |
+|---|---|
+| Its gateway | It is full, a replica fails, or lagging appends have wasted a sixteenth of it |
+| `meta` | It is ten minutes old, or its copies change |
+| A node | It is among the longest idle when open copies reach 16,384 or half the descriptor limit |
+| The archiver | A job selects it, or it needs repair. `archive plan` seals nothing |

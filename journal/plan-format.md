@@ -64,3 +64,11 @@ archiver, a job of 40 stripes recombined four, had no failed attempt and read ba
 
 A usual plan takes 10 to 12 us, as before. In batches with many recombined stripes the mean is 34 to 40 us, since both
 plans are placed and priced.
+
+## The format in use
+
+A plan is an acyclic graph of *steps*. A step runs on one node and computes a byte range of up to four rows from its own blocks, raw *feeds*
+from other holders and *partials*, the rows of earlier steps. Padding is never sent. The plan also names each block's *kept* replica, which a
+*move* creates if necessary. `ValidatePlan` checks that each byte of each parity is delivered once, with the code's coefficients.
+
+Most plans consist of *chains*: paths of steps, called *hops*, that fold each block once.

@@ -160,3 +160,15 @@ parts of the pool. A pool three times as large gave 7.3 h, so it only delays the
 The price of an outgoing uplink now also follows its planned time against the mean, while at least 10,000
 stripes are queued. That took model-one-uplink-three-rack from 1.138 to 1.122 times its bound, with the slow
 uplinks at 0.96, and 1.5 PB on the cluster of model-headroom to 1.18.
+
+## The prices in use
+
+`auto` minimizes `sum of (price x bytes) + peak_weight x (seconds on the busiest node link)`. The first term favours feeds, which move the
+fewest bytes, and the second hops, which spread the load. Every byte has a surcharge where node links are the limit, and so has a plan
+that holds one link for over half of the batch's time.
+
+A link's price is the time that one more byte on it adds to the batch. `SolveBatch` plans a sample of 8,192 stripes, or three per node, and
+raises each link's price with its load. While the batch runs, prices follow [backlogs and speeds](../docs/scheduling.md#balance).
+
+A node's disks are one priced resource, at their declared or measured speed. Two core racks read about 2.9 bytes for each one archived, and a
+chain through the kept replicas 1.4. A node evens out its own disks with its [parities](../docs/disk-queue.md#classes).

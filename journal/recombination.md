@@ -77,3 +77,19 @@ takes 17.1 s, and without it 0 or 1 and 15.6 s (eight seeds). The test now has f
 
 With two core racks, one row would do in place of two if the other two parity racks held nine of the blocks. That helps only
 if blocks on three slow racks set the time.
+
+## The scheme in use
+
+A recombined stripe sends two rows through the slow uplink instead of three:
+
+```
+slow rack A        2 rows   relay in a fast rack   1 row   slow rack B: 4 of the blocks, parity 1
+all ten blocks,   ------->  derives a third row,  ------>
+parity 0                    parity 3              ------>  slow rack C: 4 others, parity 2
+```
+
+B and C can add any multiple of their blocks to the row that they receive, so A chooses those coefficients to make parity 3 a combination of
+the two rows. The other parity racks must hold eight of the blocks, which needs a rack limit of 3 or 4.
+
+`locality` forms such stripes if those blocks set the batch's time, and the slow racks' node links total over 5.3 times their uplinks.
+Each such block then costs a slow uplink 0.21 to 0.25 transfers instead of 0.3; with only two slow racks, 0.33 to 0.50.

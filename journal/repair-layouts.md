@@ -109,3 +109,10 @@ It runs the product's repair planner and `TransferScheduler` after the job, on u
 repairer's: 16 planned repairs a rack, at prices that grow with the queued blocks. It has no detection, queue or metadata, and no job beside it.
 
 On lab-node-bound a node's rebuild took 62 s in an early run, against 36 s on the old layout. The cause was not examined.
+
+## The thresholds in use
+
+About the pieces of a stripe in one rack: A batch keeps to three unless that costs over 3% in time or
+crossings, or 0.4% of its blocks their fastest replica, as two-rack placement with slow racks does.
+
+Stripes lie as 3+3+3+3+2, or with one piece elsewhere. It takes about one block for each triple of racks, in each metadata group.

@@ -144,3 +144,31 @@ For slow and stalled machines (`SlowdownEstimator`), where no estimate changes a
 | A node restarts after it has verified a kept replica | It verifies the replica again before the commit. |
 | A block is deleted | Before its attempt opens, the other nine are grouped again. Afterwards it is [pinned](../docs/compaction.md), and the stripe commits. |
 | A cap is too low for one stripe's allowances | The job waits, and its status names the link. |
+
+A chain holds up to four uplinks while it waits for its slowest node.
+
+## The layers in use
+
+A batch ends when its last link does. Three layers keep every bottleneck full and make all finish together. Only the first is needed
+for the cap; a mistake in the others costs time. Each recomputes its decisions from the current budgets and the remaining work.
+
+| Layer | Goal | Class |
+|---|---|---|
+| Grants | The rates on a link never exceed its budget | `LinkLedger` |
+| Admission | A link carries few transfers and is never idle | `TransferScheduler` |
+| Balance | All bottleneck links have the same time left | `BatchEngine` |
+
+A *transfer* is the flows and disk accesses of one plan. All its flows advance at one *speed*. At its target speed it takes a third of
+its busiest link or an eighth of its busiest disk, and lasts at least 1.3 s.
+[`concurrency_factor`](../docs/configuration.md#archive) divides the target speeds; raise it only if single flows do not reach their rates.
+
+The scheduler works in rounds, 30 to 60 in a transfer's life:
+
+1. **Reserve** the target rates of the transfers that will outlast the round.
+2. **Admit** waiting transfers that fit the rest, so that a successor is ready when its predecessor ends.
+3. **Solve** for the speeds that fill the budgets, by proportional fairness. Decreases go out first, and each increase follows when the
+   ledger has room for it.
+
+About 6,000 stripes are planned ahead, as a sample of the rest. They give each link's *backlog*: the time that the remaining work needs on it.
+The longest backlog is served first. A link's price rises with its backlog, and waiting stripes are planned again at the new prices. Near the end, if a link
+lags, the waiting blocks form new stripes, unless the operator has listed them.

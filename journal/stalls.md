@@ -77,3 +77,17 @@ On 2,400 nodes whose hosts withheld 21% of the CPU time, and over 30% on 15 rack
 
 With 2,400 stub nodes (`benchmarks/archiver_scale.sh`), each of the six lease threads is 4% busy, which projects to 17% at 10,000 nodes. The total is
 no lower than before: nearly all of it is socket and TLS work, which only fewer requests would save.
+
+## The timeouts in use
+
+A node's tasks and grants belong to a *session*.
+
+| Event | Result |
+|---|---|
+| No renewal for 0.8 s | The node gets no new stripes. Transfers that it blocks yield their rates; its own stay reserved. |
+| None for 2 s | The node stops writing. Its kernel may retransmit for 3 s more. |
+| It renews within 8 s | Its flows continue. The same holds when the leader or the metadata service stalls, unless a standby takes over. |
+| None for 8 s, a restart, or a refused connection | The session ends, and its stripes are planned again. |
+| A flow's connection breaks | The sender reconnects and continues after the last acknowledged record (`stripeline_node_flow_reconnections_total`). It gives up after about 8 s. |
+| A control connection breaks | The archiver repeats its request, and the task goes on. |
+| A task takes 30 s plus 20 times its granted time | It fails, unless an earlier task on one of its nodes has ended within 30 s after waiting for a disk. |
