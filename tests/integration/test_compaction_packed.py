@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support import archival
-from support.cluster import Cluster, wait_until
+from support.cluster import DEFAULT_META_GROUP_COUNT, Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
 from support.objects import verify_objects
 from support.s3 import KIB, MIB, delete_objects, read_object
@@ -112,7 +112,7 @@ def test_short_blocks_are_merged(create_cluster) -> None:
     delete_objects(s3, BUCKET, objects.keys() - kept.keys())
     wait_for_compaction(cluster)
     assert len(list_stripes(cluster)) < old_stripe_count
-    assert get_space(cluster)["replicated_block_count"] < 10
+    assert get_space(cluster)["replicated_block_count"] < 10 * DEFAULT_META_GROUP_COUNT
     verify_cluster(cluster, kept)
 
 
