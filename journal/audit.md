@@ -946,3 +946,15 @@ losses, and is reported in `unrepaired_files` if it is still in use at the end.
 The lab cannot see an `fsync` or the instant of a commit; the [simulation](../docs/architecture.md#deterministic-simulation) and the power-loss tests cover those. A file that
 an injected fault destroyed counts as one of the two permitted losses. `test_audit.py` checks all but the cap independently of the lab, while every role fails;
 `AUDIT_SEED` and `AUDIT_ROUND_COUNT` select other schedules.
+
+[`stripeline-lab`](../docs/lab.md) sees only clients, disks and packets, and names these checks in a report's `promise_violations`.
+The tests are in `tests/integration`.
+
+| Promise | Lab checks | Main tests |
+|---|---|---|
+| 1 | `early-delete`, after every unlink | `test_archive_crash_*.py`, `models/commit.pml` |
+| 2 | `wrong-bytes`, `unreadable`, `linearizability`, `stored-bytes`, `parity` | `test_archive_bad_disks.py`, `test_s3_faults.py` |
+| 3 | `two-loss-survival`, after every unlink; `missing-replica`, `missing-piece` | `test_repair.py`, `test_metadata_*.py`, `models/guard.pml` |
+| 4 | `cap`, in windows that start every 100 ms | `tests/lab/test_lab_run.py` |
+| 5 | `placement` | `test_archive_topologies.py` |
+| No leaks; no process exits by itself | `orphan`, `unfinished-compaction`; `crash` | `test_audit.py` |

@@ -162,3 +162,35 @@ failed request or a wrong read. The turns of a4f0b3b lost at most 28 CPU seconds
 lab-three-rack with `--quick`, alone on 32 cores, alternating, seeds 9201 to 9203: 65.7, 65.4 and 65.6 s for 683996b, and 66.2, 66.1 and 66.4 s for 9d7c9e0.
 Read p99 was 17 ms in all. The published lab-real-night and lab-faults are from the same commit and seeds, on 16 cores each. The other five headline scenarios
 ran on 78715db, three at a time.
+
+## Figures of 0.1.0 and 0.2.0 that were not measured again
+
+These are from development versions of 0.2.0, except lab-cpu-bound (b4e7c6e). A dagger (†) marks a figure from 0.1.0.
+
+`stripeline-lab run scenarios/NAME.toml`, one seed each unless stated.
+
+| Scenario | Result | Goal |
+|---|---|---|
+| lab-photos-hard-disks | 1.41 times the bound; read p99 26 ms before and 29 ms during | 1.3: **missed** |
+| lab-disk-faults: disks fail, hang and slow down | No failed read; p99 34 ms; 14% longer. Other seeds take 28 to 75% longer in the model. | 15% longer |
+| lab-small-objects: 64 KiB objects | 333 MB/s | 430: **missed** |
+| lab-popular-bursts | Read p99 rises 1.15 times, and 1.21 times inside bursts | 1.3 |
+| lab-request-latency, `--set archive.link_share=0.022` | p99.9: PUT 0.5 s with a frozen node; GET 121 ms and PUT 1.8 s when the metadata writer dies | PUT 1.5 s with a frozen node; GET 200 ms |
+| lab-cpu-bound, under `taskset -c 0-3` on an idle machine, three seeds | No aborted attempt; read p99 5 ms before and 70, 68 and 90 ms during. On cores shared with other work, versions before 0.2.0 had 0.1 to 7 s. | Under 1% and 200 ms |
+
+These runs use the lab's [commands for a real cluster](../docs/lab.md#a-cluster-on-separate-machines), and an MTU of 60,000.
+
+| Scenario | Conditions | Result |
+|---|---|---|
+| machines-thousand-nodes | 1,000 nodes on 66 machines, photos, a partition and a power loss | 1.45 times the bound in two runs (goal 1.4: **missed**). The checker passes. |
+| machines-capped-disks | 24 machines, disks capped at 150 requests/s, 16 MiB blocks; not checked | 35 MB/s per disk. Read p99 stays at 42 ms. Nodes use 4.4 CPU seconds per GB. |
+| machines-power-loss | 16 machines, 15 outages, one of every machine at once | Nothing acknowledged is lost and no answer is wrong in 174,000 requests |
+| machines-uploads | 18 machines, one metadata group | 25,400 PUTs/s of 4 KiB. 10,300 of 64 KiB beside a job (goal 20,000: **missed**). |
+
+| Figure | Value | Command |
+|---|---|---|
+| Node memory under 10 chains of 4 and 512 MiB; under 100 | 48 and 55 MiB; 183 MiB | `flow_benchmark backlog` |
+| PUT p99 while one disk of 20 hangs, after 5 s | 36 ms | `benchmarks/hung_disk.py` |
+| Return to 90% of the goodput after a 10 s pause under 3,000 retrying clients, four cores | Gateway: 1 s. Metadata: 4 s. | `benchmarks/overload.py` |
+| Simulated fault schedules with the real roles | 13,983 without a violation | `pytest tests/simulation`, with `STRIPELINE_SIMULATION_SEED_COUNT` |
+| Node restart with 500,000 pieces† | 3.4 s; 11 to 14 s with a cold cache | `restart_benchmark` |

@@ -89,3 +89,5 @@ need longer to return to snapshots of their memory.
 | A part from before a recovery, until a quarantine after the freeze; a block that `fsck` replaced by one with other bytes | Ever |
 
 A recovery also changes the archivers' epoch, and a node deletes only for that of its latest heartbeat.
+
+About three gateways check hourly for expired uploads.

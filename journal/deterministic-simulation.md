@@ -203,3 +203,12 @@ After that fix, 13,983 schedules passed, on four successive commits. The runs of
 
 The last run simulated 7 hours, with 10,374 committed stripes, 4,425 aborted attempts and 5,719 abandoned sessions. On 7dde5a4,
 300 more passed under ASan and UBSan. The test file takes 77-98 s on four cores of a busy machine.
+
+## The schedules in use
+
+The archiver, the metadata service, the gateway's data path, `fsck` and the deletion rule are the product's code. Nodes are simulated, and run
+the compiled tasks on real bytes, without pacing. Each replicated log is one linearizable store; `models/` checks its inside. HTTP and S3 parsing are absent.
+
+A schedule injects crashes, pauses, partitions, power loss, damaged disks, drains, wrong parity, and lost, late and duplicated messages.
+`--lifecycle` adds expiration and undelete, `--rollbacks` restores and rollbacks of the metadata, and `--groups N` several groups, which fail together or alone. `--moves` moves slots, with faults at each step. The
+[guarantees](../docs/guarantees.md) are checked after every transaction, deletion and grant. Afterwards the cluster must converge, and every object is read.

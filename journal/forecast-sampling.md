@@ -88,3 +88,7 @@ cause. Next, profile the metas, and repeat on a database that has settled.
 ## Cancellation
 
 An RPC handler is not told that its client has gone. So the client polls with a random ID, and a forecast that nobody polls for 2 s stops.
+
+## The sample in use
+
+The sample has 200,000 blocks; with over 129 racks, 12 x racks², up to a million. Forecasts run in turn, and one ends with its command.

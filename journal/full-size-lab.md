@@ -30,3 +30,12 @@ The series by 4 s steps was 121, 126, 89, 62, 53, 44 ms: the first 12 s are slow
 `archiver_scale.sh` printed a result for a job that never left `selecting`: since the archiver checks who renews a lease, it refused the stubs' admin
 certificate. `repair_speed.py` waited for a log line that no longer existed. Nothing ran either. Each benchmark now fails if it measured nothing, and
 `tests/lab/test_benchmarks.py` runs them all at a tiny size, in about 100 s on a busy machine, and fails for one that it does not list.
+
+## Differences from a run on one machine
+
+A client on each gateway's machine compares every byte. The report is that of `run`, except:
+
+- Links are not shaped, and the cap is checked on uplinks only.
+- Parities are compared by linear fingerprints, and the order of deletes to within 0.25 s.
+- The disks are scanned once, so rebalancing must be off.
+- `before` is the 10 s before the job. There are no writes, bursts or faults. `separate_gateway_reads` covers the gateways on machines without nodes.

@@ -41,3 +41,9 @@ earlier block before it commits with a stale view.
 
 Merging appends into one transaction dropped `sealed_lengths`, so every seal looked like one from 0.2.1, which the metadata believes. After a rollback it
 could have confirmed a block at less than its acknowledged length. No test had looked at the request that the committer sends.
+
+## Listings and outages, measured
+
+A page of 1,000 keys takes 0.7 to 1.4 times as long over eight groups as over one (`benchmarks/group_listings.py`, on one busy machine).
+With the root of three groups down, none of 2,000 GETs and 2,000 PUTs of the others' keys failed. Their p99 was 29 and 43 ms, and up to 36 and 124 ms after a node's loss too
+(`benchmarks/group_outage.py --seconds 10`, with and without `--pause`, on one busy machine).

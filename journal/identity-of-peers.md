@@ -20,3 +20,12 @@ A node gives its configured directories mode 0700, and what it stores in any dis
 process lock in `data_directory` and in `node.locks/NAME` beside the configuration file, and starts if it can take either.
 
 A copy of a machine does not displace a node that has started since the copy was made: it waits until that node is silent.
+
+## Host names
+
+- A process listens on each address of its name that its machine has at its start, except link-local ones.
+- If the name's preferred address is a loopback one, it listens only on loopback. If the cluster has other machines, as with Debian's
+  `/etc/hosts`, it listens on all addresses instead.
+- Others try each address for 100 ms, then wait for the preferred one unless it has refused. A voter's stale address delays each start of
+  etcd by seconds.
+- A new voter's IPv4 address must be four decimal numbers without leading zeros.

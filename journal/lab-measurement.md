@@ -75,3 +75,19 @@ d757269 corrects both. Earlier times of lab-real-night may include that error.
 - With over 256 hosts, nodes run at niceness 10.
 - Only a rebalancing move of an intact block may last beyond `--settle-timeout`: each has 60 s, and all must end within 30 min.
 - On an emulated disk, a call's class is its thread's name, such as `disk-read`; any other counts as archival. The tests' `create_disk` fixture adds a hanging `fsync`, a read-only disk, and failing creates.
+
+## The steps of a run
+
+1. Each node, five metas, two archivers and four gateways get a network namespace. Racks are bridges; clients and the other roles are on
+   the core.
+2. The data is loaded into the buckets `cold` and `hot`.
+3. Each direction of each node link and uplink gets a `tbf` shaper, with a 4 ms burst, a 100 ms queue and no propagation delay.
+   The product alone enforces the share.
+4. Clients make 10,000 reads, continue while `cold` is archived and faults fire, and make 10,000 more. Every byte is compared.
+   Before the last reads, what a fault or `--lose r3` killed for good is drained, and its rebuild measured.
+5. The checker waits until the disks are correct, and reads every object back.
+
+What is wrong at `--settle-timeout` is a violation; only [rebalancing](../docs/repair.md#rebalancing) may last longer.
+
+Archival traffic is every packet to or from a node's port + 1, [counted](lab-measurement.md) as Ethernet frames as it leaves a shaper.
+A missed packet or file event fails the run. A change of the share has 2 s to take effect.

@@ -92,3 +92,7 @@ seconds even before one of the jobs, and both goals are missed. The 910 ms come 
 
 The first version also made the recovery from 8 attempts wait for commits, which could hold back a job that links limit after
 one short delay. Only the 910 ms run has the present rule, which returns to the initial limit within 3 s.
+
+## Takeovers in use
+
+A standby takes over within 1 s if the leader's port is closed, otherwise after 4 s. With an unreachable node, it waits until the old grants have expired. A deposed leader restarts as a standby.

@@ -55,3 +55,14 @@ The restored record listed the old disk beside the new one, at one path. Verifyi
 node unchecked, so `fsck` adopted none of its files either. Any dead disk had that effect. `fsck` now checks a node's other
 disks, and `meta` retires a missing disk whose path holds an unknown disk of this cluster. If that inference is wrong,
 because mounts were swapped as well, nothing is deleted and `disk add` brings the disk back.
+
+## The marks in use
+
+Each voter restart starts a randomly named *branch* of its group's log. Every answer of the writer carries a *mark*: the branch and
+index of the latest acknowledged entry. Requests carry their sender's latest mark. If the log lacks it, the writer
+logs an error and begins a recovery, once for each lost branch. A mark from before the last `metadata confirm`
+freezes deletes but suspends nothing.
+
+The root stores the other groups' marks, and each node writes the root's, unsynced, to its file `history`. `key revoke` waits until up to 32 nodes have synced theirs, and warns if none has. A
+rollback goes unnoticed only while no process that saw a later entry runs and remembers it. Until then lost revocations
+do not hold, so after returning voters to snapshots, follow step 4 before starting gateways. The deletion rule protects files regardless.

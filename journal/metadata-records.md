@@ -143,3 +143,16 @@ Tables that were added later:
 | `k` | Blocks with hot replicas |
 | `S` | The entries of `x` and `y` by gain and by age. Built in the background once the cluster version is 3. |
 | `8`, `9` | The queue of what lifecycle rules and retentions remove, and the cursors of its backfills |
+
+## The states of a copy
+
+| State | Meaning | Becomes |
+|---|---|---|
+| `pending` | Listed by an open write or attempt, before the file exists | `live` or `spare` by the commit; otherwise `tombstoned`, under the [deletion rule](../docs/recovery.md#the-deletion-rule) |
+| `live` | One of three replicas, or the one copy of a stripe's piece | `spare` when its block joins a stripe; `damaged`; `tombstoned` when replaced or deleted |
+| `spare` | An extra replica of a block in a stripe | `tombstoned` once all 14 pieces are live on running, reconciled nodes; `live` by repair or compaction; `damaged` |
+| `damaged` | Reported absent or corrupt | `tombstoned` once replaced; `live` if nothing else is left and it proves intact |
+| `tombstoned` | May be deleted, subject to its `delete_condition` | Purged from the index once its node has acknowledged the deletion, or quarantined if the node keeps the file |
+
+A file that the metadata does not list is offered to the block that it names, which adopts it if it lacks
+protection or deletes are frozen, up to eight copies on one node. Otherwise it is quarantined, and then tombstoned.

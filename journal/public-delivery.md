@@ -70,6 +70,11 @@ its timeout, so presigned URLs got 503. The command and the gateway now read the
 ceph/s3-tests: 258 of 725 passed at af7c7f7b and 338 afterwards, and none that passed fails. The two new fuzzers ran 760,000 and 2,050,000 inputs
 under ASan and UBSan without a finding.
 
+Of 725 tests in `test_s3.py` and `test_headers.py` of
+[ceph/s3-tests](https://github.com/ceph/s3-tests) (October 2026, botocore 1.43, without the lifecycle and logging groups), 338 pass and 8 skip.
+296 get `NotImplemented` and 34 `MalformedPolicy`. The other 49 expect anonymous listings or writes (as two CORS tests do), other accounts or regions, an owner with fewer rights or
+Ceph's errors, or fail on Ceph too or inside botocore. Of the 48 tests named `lifecycle`, 21 pass, 12 skip, and 15 need versioning or tags.
+
 ## Cost to signed requests
 
 A signed request without `Origin` never uses the bucket cache; it pays for the check of `Host` and for its bucket's counters. The gateway's instructions for one request of 4 KiB,

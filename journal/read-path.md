@@ -101,3 +101,7 @@ from 46 to 15 in 10,000 (one run each, on different machines).
 
 Splitting every read across its replicas would shorten it, but only until its block is archived, and it
 multiplies the requests. Gateways do not share their pending bytes, so two of them can queue on one uplink at once.
+
+## Split reads in use
+
+If a block is only behind slow uplinks, a read that would take over 25 ms is split between two racks.

@@ -12,3 +12,8 @@ deleted its intact files and stayed empty.
 | Explicit moves at the lowest priority | Chosen. In the test, each node of a sixth rack reaches 0.9 to 1.2 times its share. |
 
 A stripe with spare replicas uses the shortest delay, because its job cannot end before all its pieces are readable.
+
+## The rules of rebalancing in use
+
+Moves have the lowest priority, pause during a job, skip stripes that await compaction and never worsen the spread over
+racks. [Slow racks](../docs/planning.md#slow-racks) receive only parities. Within a node, new copies follow the disks' free space. Each move is logged as `repair step=rebalance`.

@@ -94,6 +94,8 @@ over four minutes, each by an archival attempt that it aborted, and 9-23 were st
 A whole pass at full speed after each finding would read 16 TB because of one flipped bit. Each finding
 now buys 512 fast reads on that node, so the scrub goes on exactly as long as it keeps finding damage.
 
+The scrub of a node speeds up. After each finding, it reads the next 512 at eight times `scrub_rate`, so a failing disk is read to its end.
+
 ## fsck after a restore
 
 The first fsck passed on a restored cluster that had five objects written after the backup, and so
@@ -129,3 +131,19 @@ long, up to 256 times. `cannot repair` names what is impossible, which is retrie
 
 Taking back a damaged copy and salvage also apply to a block without an intact replica, and after three failures of one source. A rebuilt parity prefers a rack without one. A stripe from a higher
 `max_pieces_per_rack` gets the new limit if a rack has room, and otherwise keeps its own or the lowest feasible one.
+
+## The steps in use
+
+The leader lists the data that each failure affects in its *damage table*, which [`status`](../docs/operations.md#health) also reads. It holds up to 32 million blocks and stripes, of 200 bytes each.
+The most endangered data goes first, without interrupting transfers. Repair yields to customers, down to half its rate. It uses the first step that applies:
+
+1. Adopt a verified spare replica that fits the placement.
+2. Copy a readable copy.
+3. Decode up to four pieces from ten others, in one chain.
+4. Take back a damaged copy that proves intact. This needs no space.
+5. *Salvage*: take or decode each 4 KiB chunk from the copies in which it is intact. If that fails, the copies stay, GETs read the other chunks, and the log has the offset.
+
+While only two racks have room, `three-rack` blocks are *misplaced*; repair moves them when a third has room, and keeps a lost copy
+there listed until then. A fourth replica goes once three others serve outside maintenance. A repaired stripe gets a lowered `max_pieces_per_rack` if a rack has room.
+
+The commit checks length, CRC32C, fingerprint and placement.

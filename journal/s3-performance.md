@@ -99,3 +99,13 @@ It matches exact ranges only, so it does nothing for random range reads.
 - Every PUT row looked like a loss until the disk's flush counter showed that only one system was syncing.
 - Batching TLS records was expected to halve the CPU time of a large GET. It gave 10%: the cost is in the copies
   and the cipher, not in the system calls.
+
+## HTTPS, ext4 and archived objects
+
+CPU time per request of 4 KiB and of 4 MiB, in ms, at 83a7971. Each is one run on eight cores of a busy machine, where equal runs differ by up to half.
+
+| | PUT | GET | Archived | One of 16 nodes down |
+|---|---|---|---|---|
+| HTTP, tmpfs | 1.3; 80 | 0.95; 14 | 0.69; 14 | 1.7; 26 |
+| HTTPS, tmpfs | 1.7; 65 | 0.86; 17 | 0.91; 15 | 1.2; 34 (a smaller run) |
+| HTTP, ext4 | 3.6; 68 | 0.65; 11 | 0.78; 14 | Not measured |

@@ -189,3 +189,16 @@ had no violation in 12,490 operations, with 2 failed requests.
 | Delete the 9,576 again, `fsck --force-unfreeze`; racks and voters lose power, and the empty directory replaces the disk for another 25 s | `fsck` is clean, all 26,882 are exact, and the 70 disks are up with the indexes and paths they had before the restore |
 
 The node writes an `identity` with only a new `disk_id` into the empty mount point. That directory was still refused after the restart.
+
+## The commands in use
+
+For faults of your own, as in the other `scenarios/machines-*.toml`, these commands take `--cluster cluster.json` of any cluster with `[gateway] plain_http = true`.
+`check` covers wrong bytes, linearizability, parity, placement, missing copies and orphans, but not the order of deletes.
+`bound` prints the uplink bound, and `cap` checks one interface.
+
+```sh
+stripeline-lab load S.toml
+stripeline-lab clients S.toml --history history.jsonl    # on one machine, until SIGTERM
+stripeline-lab inventory --output final-$HOSTNAME.jsonl  # on each machine, once quiet
+stripeline-lab check S.toml --history history.jsonl --inventory final-*.jsonl --report check.json
+```

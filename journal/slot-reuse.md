@@ -108,3 +108,22 @@ the delete condition of any shortened one. And a corrupt orphan of a lost block 
 - **A video's blocks in the same stripes** is the best candidate of [the timeline](timeline.md#candidates). It needs gateways to give a run of blocks the same two racks, and helps only new data.
 - **Updates for holes.** The difference is zero outside a block's holes, so zeroing and refilling them would cost about four crossings a byte at any threshold, for small objects too. New blocks would have to be cut to fit.
   It would also cover videos that are uploaded in parts of up to 16 MiB, which are packed and gain nothing from slot reuse.
+
+## The rules in use
+
+Compaction takes the highest gain first, from an index. So if its share is too small, it frees the emptiest stripes.
+
+1. Each holder writes a *shortened* block without the holes to its own disk. Two short [packed blocks](../docs/packing.md) of one node and bucket are *merged* into one.
+2. The block takes the *slot* of a deleted one in the same rack: only their difference travels to the four parities, and the stripe's other blocks stay untouched.
+   Otherwise ten blocks of similar length and one metadata group form a new stripe. A replicated block needs neither.
+3. One transaction checks that the new blocks hold every live byte, that the parities match all ten blocks and that all pieces are available, and releases the old ones.
+
+Until then the old stripes protect the data, so a crash costs only the attempt. Reads, copies and deletes continue, and
+no object record changes. Transfers use [repair's share](../docs/repair.md) of each link, after all repairs. Compaction may use a disk's
+reserve, so it works on a cluster that refuses uploads. About an eighth of the stripes at most are compacted at once.
+
+A stripe with one to three deleted blocks of large objects has its slots filled from the emptiest stripes, which are then retired. It gets a new ID.
+A threshold above 0.24 waits for a second such block.
+
+Fewer than ten blocks cannot form a stripe. Their old stripe stays until half of it is deleted or `max_deleted_age` has
+passed; then they become replicated blocks, which a later job archives.

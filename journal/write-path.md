@@ -62,3 +62,10 @@ concurrently with the transfer. That also keeps a large PUT from delaying the re
 
 A node needs a block's length with its first byte. Such uploads were refused at first, as Amazon S3 does, but
 ceph/s3-tests expects them. They are now stored as 1 MiB blocks, which needs no buffering and no new node call.
+
+## Stalls and unreachable racks
+
+| Situation | Result |
+|---|---|
+| A node stalls during a write | About 0.5 s, and up to 3 s more late in a large block |
+| The gateway cannot reach a rack | A write leaves it within two attempts. If only two racks remain, repair moves the third replica later. |
