@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code
-of its time; [docs/](../docs) describes today's. The notes on single bugs have [their own index](bugs/README.md).
+of its time; [docs/](../docs) describes today's, and links to the sections that hold its exact rules. The notes on single bugs have [their own index](bugs/README.md).
 
 ## The main job and its limits
 

@@ -943,8 +943,7 @@ The lab's checker (`tests/lab`), the simulation, the Spin models and `fsck` (`Fs
 The lab observes unlinks, not `fsync` or the instant of a commit; the simulation and the power-loss tests cover those. A file that an injected fault destroyed counts as one of the two permitted
 losses, and is reported in `unrepaired_files` if it is still in use at the end.
 
-The lab cannot see an `fsync` or the instant of a commit; the [simulation](../docs/architecture.md#deterministic-simulation) and the power-loss tests cover those. A file that
-an injected fault destroyed counts as one of the two permitted losses. `test_audit.py` checks all but the cap independently of the lab, while every role fails;
+`test_audit.py` checks all but the cap independently of the lab, while every role fails;
 `AUDIT_SEED` and `AUDIT_ROUND_COUNT` select other schedules.
 
 [`stripeline-lab`](../docs/lab.md) sees only clients, disks and packets, and names these checks in a report's `promise_violations`.

@@ -38,3 +38,12 @@ The estimate of 2.7 times `disk_bound_s`, from the bytes read, was wrong by more
 
 A `rollback` snapshot held hard links to the pieces, which was right while pieces were immutable. With open blocks the
 snapshot grew with every append, so the fault would never have shortened a replica. It now keeps each file's last cell and length.
+
+## The keys of a report
+
+| Key | Meaning |
+|---|---|
+| `disk_bound_s`, `disk_bound_ratio` | 1.4 x `archived_bytes` / the sum of `disk_share` x transfer rate. All `disk_` keys need emulated disks. |
+| `disk_peak_ratio`, `disk_busiest_mean_share_use` | Largest archival disk time / `disk_share`, in 5 s windows and over the job |
+| `disk_read_ratio`, `disk_accesses_per_read`, `disk_classes` | Bytes that archival read / `archived_bytes`; accesses per customer read before archival; load by class |
+| `disk_emulator_lag_p99_ms` | Several milliseconds mean that the machine was too busy |

@@ -56,6 +56,12 @@ node unchecked, so `fsck` adopted none of its files either. Any dead disk had th
 disks, and `meta` retires a missing disk whose path holds an unknown disk of this cluster. If that inference is wrong,
 because mounts were swapped as well, nothing is deleted and `disk add` brings the disk back.
 
+A disk that restored metadata lacks retires no other disk if the node has started without it since. Unless deletes are frozen, it is refused until `disk add` or `disk replace` names its path.
+
+The rules of a disk's drain are these. A drain waits for every metadata group, for the disk's deletes and for writes in progress, but not for quarantined files, which no block lists.
+A disk is `drained` only while no block has a copy on it. If a block adopts one of its files after a restore, it is
+`draining` again, and `disk remove` refuses a serving disk until `fsck` has unfrozen deletes.
+
 ## The marks in use
 
 Each voter restart starts a randomly named *branch* of its group's log. Every answer of the writer carries a *mark*: the branch and

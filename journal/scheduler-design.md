@@ -158,7 +158,7 @@ for the cap; a mistake in the others costs time. Each recomputes its decisions f
 | Admission | A link carries few transfers and is never idle | `TransferScheduler` |
 | Balance | All bottleneck links have the same time left | `BatchEngine` |
 
-A *transfer* is the flows and disk accesses of one plan. All its flows advance at one *speed*. At its target speed it takes a third of
+A *transfer* is the flows and disk accesses of one plan. All its flows advance at one *speed*. At its target speed it takes a third (a repair, a sixth) of
 its busiest link or an eighth of its busiest disk, and lasts at least 1.3 s.
 [`concurrency_factor`](../docs/configuration.md#archive) divides the target speeds; raise it only if single flows do not reach their rates.
 
