@@ -43,7 +43,7 @@ A step cannot be told from an outage, so a cluster that was off for a day expire
 `lifecycle sync-clock`. Accepting any step that has lasted a day was the alternative: it ends the delay sooner, but then removes everything at once.
 Differences under a minute are closed at once, because each change of the writer loses a few seconds.
 
-Not guarded: a rollback that nobody detects, and clocks that are wrong when a group sees its first rule or retention.
+Not guarded: a rollback that nobody detects, and clocks that are wrong when the cluster gets its first rule or retention.
 
 ## Transitions
 
@@ -61,7 +61,30 @@ reach every sender, so each link gets the lower of its two shares 5 s before a b
 
 ## Measurements
 
-`benchmarks/lifecycle.py` times each step.
+`benchmarks/lifecycle.py`: objects of 256 bytes in one group of five voters on loopback, while one customer overwrites and reads a key of another
+bucket. The machine's 32 cores had a load of 65 to 120 from other work throughout, so these are upper bounds, from one or two runs.
+
+| Phase | 1,000 objects, s | A million, s | The customer's p99 beside a million: PUT; GET, ms |
+|---|---|---|---|
+| No rule, or nothing due | | | 28 to 50; 8 to 12 |
+| Backfill | 0.6 | 27, 35 | 59, 99; 15, 16 |
+| Backfill, expire and retain | 4.3, of which 3 are the delay below | 177 | 70; 17 |
+| Undelete | 0.18 | 124 | 54; 14 |
+| Expire and release, from the writer's log | | 7,400 to 11,300 objects/s | 50; 13 |
+
+One step is in flight at a time, and it yields to customers' transactions, so the rate is 256 records for each dry run and commit: 25 to 40 ms here.
+The writer's profile was flat. More steps in flight would be faster, at the customers' expense, and each further group adds its own rate.
+Steps of 128 gave 4,900 and 5,600 objects/s at 200,000 objects, backfill included; that is too noisy to say what 256 gained.
+
+With `s3_benchmark` and 64 connections, three alternating runs: 2,260 to 2,700 PUTs/s without a rule, 2,290 to 2,740 with one, and 1,750 to 2,330 with
+1,000, which each transaction parses. GETs/s were 7,280 to 9,550, 6,280 to 6,670, and 4,500 to 6,580. The metadata's CPU time for a GET did not differ.
+
+**The first run with a million objects found a bug.** Nothing expired for 145 s, the time that the upload had taken. The writer counted its monotonic time
+from when it became the writer, so its first step put a new clock ahead by its uptime. That delayed expiration, and used up the guard against a
+wrong clock. Tests had missed it, because a difference under a minute is closed at once.
+
+In `fault_simulation --lifecycle`, 260 schedules at 497c8c39, 60 of them with moving slots, expired 17,000 objects and undeleted 11,000 without a
+violation. Without the second look at a record's deadline, three of four schedules fail. Rollbacks are covered only by unit and multi-process tests.
 
 ## ceph/s3-tests
 

@@ -10,14 +10,13 @@ format-1-backup. Only the latter has a metadata backup.
 
 import subprocess
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
 
 from support import archival
-from support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
+from support.cluster import Cluster, wait_until
 from support.compaction import delete_sample, get_rewritten_bytes, wait_for_compaction
 from support.delivery import get_usage
 from support.disks import restart_and_reconcile
@@ -34,8 +33,8 @@ from support.storage import (
     run_fsck,
     wait_until_settled,
 )
+from support.stored_clusters import extract_archive, generate_contents, write_archive
 
-FIXTURE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/fixtures"
 FIXTURE_NAMES = ["format-1", "format-2", "format-2-manifests", "format-3"]
 GROUPS_FIXTURE_NAME = "format-3-groups"
 TOPOLOGY = {
@@ -43,14 +42,7 @@ TOPOLOGY = {
     "nodes_per_rack": 4,
     "settings": '[cluster]\nmax_block_size = "8KiB"\n[maintenance]\ncompaction_interval = "200ms"',
 }
-# Keys and logs are not stored data, and etcd's directory is never read back.
-EXCLUDED_NAMES = {"etcd", "etcd.log", "process.lock", "LOG"}
 METADATA = {"origin": "fixture"}
-
-
-def generate_contents(key: str, size: int) -> bytes:
-    return b"".join(f"{key}:{index};".encode() for index in range(size))[:size]
-
 
 ARCHIVED = {f"cold/{index}": generate_contents(f"c{index}", 5000 + index) for index in range(20)}
 DELETED_KEY = "cold/7"
@@ -102,23 +94,14 @@ def write_fixture(name: str) -> None:
             s3.upload_part(**upload, UploadId=upload_id, PartNumber=1, Body=PART)
         finally:
             cluster.stop()
-        FIXTURE_DIRECTORY.mkdir(exist_ok=True)
-        with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz", "w:xz") as archive:
-            archive.add(cluster.directory / "backup", "backup")
-            for process in cluster.list_processes():
-                archive.add(
-                    process["data_directory"],
-                    process["name"],
-                    filter=lambda entry: None if Path(entry.name).name in EXCLUDED_NAMES else entry,
-                )
+        write_archive(cluster, name, "backup")
 
 
 def extract_fixture(create_cluster, name: str, maintenance_settings: str = "") -> Cluster:
     settings = f"{TOPOLOGY['settings']}\n{maintenance_settings}"
     topology = TOPOLOGY | {"settings": settings, "meta_group_count": count_meta_groups(name)}
     cluster: Cluster = create_cluster(start=False, **topology)
-    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
-        archive.extractall(cluster.directory)
+    extract_archive(cluster, name)
     return cluster
 
 
