@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/expiration_clock.h"
+#include "metadata/expiration_queue.h"
 #include "metadata/handlers.h"
 #include "metadata/name_tables.h"
 #include "metadata/recovery.h"
@@ -40,13 +42,26 @@ bool LagsBehindSource(const Reader& state, const proto::RootPosition& source) {
   return GetAppliedRootPosition(state).change_number() < source.change_number();
 }
 
+// A new group's clock starts at cluster time, whose step the source may not have followed.
+void LimitExpirationClock(Transaction& state, int64_t source_clock_unix_ms) {
+  StartExpirationClock(state);
+  const int64_t lead_ms = state.GetCursors().expiration_clock_unix_ms() - source_clock_unix_ms;
+  if (lead_ms <= ToMilliseconds(kExpirationClockTolerance)) return;
+  state.GetCursors().set_expiration_clock_unix_ms(source_clock_unix_ms);
+  SetQueueStart(state, MakeKey(Table::kExpirationQueue));
+}
+
 // Returns false if the children of the deleted names need more than one transaction.
 bool ApplyRecords(Transaction& state, const proto::ImportNamesRequest& request) {
   for (const auto& record : request.records()) {
     if (state.written_bytes() > kMaxRemovedChildBytes) return false;
     if (!record.has_value()) RemoveChildren(state, record.key());
+    if (record.key() != kCursorKey) continue;
+    LimitExpirationClock(
+        state, ParseRecord<proto::CursorRecord>(record.value()).expiration_clock_unix_ms());
   }
   for (const auto& record : request.records()) {
+    if (record.key() == kCursorKey) continue;
     if (record.has_value()) {
       PutTransferredRecord(state, record.key(), record.value());
     } else {

@@ -51,10 +51,22 @@ absl::Status CheckMoveIsCurrent(const Reader& state, const proto::OutgoingMove& 
   return absl::AbortedError("another writer has continued the move");
 }
 
+// The deadlines of the batch's records count on this group's clock, which travels as a
+// CursorRecord.
+void AddExpirationClock(Transaction& state, proto::ImportNamesRequest& request) {
+  if (state.GetCursors().expiration_clock_unix_ms() == 0) return;
+  proto::CursorRecord cursors;
+  cursors.set_expiration_clock_unix_ms(state.GetCursors().expiration_clock_unix_ms());
+  proto::ImportNamesRequest::Record& record = *request.add_records();
+  record.set_key(std::string(kCursorKey));
+  record.set_value(cursors.SerializeAsString());
+}
+
 void PutBatch(Transaction& state, proto::OutgoingMove move, const NameBatch& batch) {
   proto::ImportNamesRequest request;
   request.set_previous_batch_id(move.batch_id());
   *request.mutable_records() = batch.records;
+  AddExpirationClock(state, request);
   for (const uint32_t generation : move.generations()) {
     request.add_generations(GetNextGeneration(state, generation));
   }

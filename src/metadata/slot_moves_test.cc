@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "metadata/bucket_settings.h"
 #include "metadata/groups.h"
 #include "metadata/name_tables.h"
 #include "metadata/packed_block_test_support.h"
@@ -524,6 +525,27 @@ TEST_F(SlotMovesTest, AnAdoptionKeepsTheNamesThatHadBeenCopied) {
   Unfreeze();
   ExpectConsistency();
   EXPECT_EQ(LookUpIn(kOther, key_).outcome(), proto::OBJECT_OK);
+}
+
+TEST_F(SlotMovesTest, AClockThatHasSteppedAheadPurgesNothingInTheDestination) {
+  proto::RetentionSetting setting;
+  setting.set_retention_ms(ToMilliseconds(2h));
+  Call(MakeSettingRequest(kBucket, setting));
+  PutObject(key_);
+  DeleteObject(key_);
+  AdvanceTime(24h);
+  Sync();
+  StartRootMove();
+  FinishMove();
+  const auto count_retained_after = [&](Duration elapsed) {
+    AdvanceTime(elapsed);
+    proto::ExpireRecordsRequest step;
+    step.set_elapsed_ms(ToMilliseconds(elapsed));
+    CallIn(kOther, step);
+    return GetState(kOther).GetSpace().retained_object_count();
+  };
+  EXPECT_EQ(count_retained_after(1h), 1);
+  EXPECT_EQ(count_retained_after(1h), 0);
 }
 
 TEST_F(SlotMovesTest, RefusesBadTargetsAndAnotherCluster) {
