@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "planning/destination_chooser.h"
+#include "planning/slow_rack_fill.h"
 #include "planning/stripe_layout.h"
 
 namespace stripeline {
@@ -172,14 +173,11 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
   const RackId planned_rack = topology.rack_of(flow.destination);
   std::optional<PieceOccupancy> occupancy;
   std::optional<StripeLayout> layout;
+  bool may_scatter = true;
   // The racks of the kept replicas come first: there the parity does not scatter the stripe.
   absl::InlinedVector<RackId, kStripeBlockCount + kMaxRackSampleCount> racks;
-  // Decodes skip such a block, so they cannot also skip a parity. See journal/slow-rack-fill.md.
-  bool keeps_slow_block = false;
   for (const KeptReplica& kept : candidate.plan.kept) {
     const RackId rack = topology.rack_of(kept.node);
-    keeps_slow_block |=
-        context_.options->keeps_rack_margin.value_or(false) && IsSlowRack(topology, rack);
     if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
   }
   for (size_t count = 0; count < std::min(open_racks_.size(), kMaxRackSampleCount); ++count) {
@@ -191,13 +189,17 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
     if (!occupancy) {
       occupancy = GetOtherPieces(topology, candidate, flow, fit);
       layout.emplace(topology, occupancy->nodes());
+      // While slow racks fill, each stripe has a piece there that decodes skip, so they cannot also
+      // skip a parity. See journal/slow-rack-fill.md.
+      may_scatter = !context_.options->keeps_rack_margin.value_or(false) ||
+                    ComputeSlowPieceTarget(topology) < kFreeScatteredPieceCount;
     }
     if (occupancy->HasParity(rack) ||
         occupancy->CountPieces(rack) >= context_.options->striping.max_pieces_per_rack) {
       continue;
     }
     if (!layout->IsAsGoodAs(rack, planned_rack)) {
-      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack || keeps_slow_block) continue;
+      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack || !may_scatter) continue;
       to_rack.surcharge += kScatteringSurcharge * empty.rate * context_.pricer->mean_price();
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);
