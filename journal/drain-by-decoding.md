@@ -24,7 +24,11 @@ Two more changes were needed, which were not measured by themselves:
 
 `benchmarks/slow_racks.py retire`: eight racks at 200 Mb/s, one of them lowered to 20 Mb/s after archival. Real processes on a busy machine.
 
-RESULTS
+| Seconds for 100 MiB, three runs of about 300 MiB | Drain | Rebuild after stopping the rack | Ratio |
+|---|---|---|---|
+| | 5.8, 5.6, 5.6 | 5.3, 5.3, 5.2 | 1.11, 1.06, 1.07 |
+
+With 120 MiB the ratio was 1.4, probably because a running rack also waits for its deletes. No large cluster was measured.
 
 ## Cost
 

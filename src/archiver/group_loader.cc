@@ -23,6 +23,7 @@ absl::Status AppendBlock(const proto::BlockRecord& record, GroupId group, double
   ASSIGN_OR_RETURN(Block block, segment.table.AppendBlock(record));
   block.read_rate = static_cast<float>(read_rate);
   block.group = static_cast<uint8_t>(group);
+  block.is_packed = record.is_packed();
   segment.blocks.push_back(block);
   return absl::OkStatus();
 }

@@ -24,6 +24,9 @@ constexpr double kHighUsage = 0.85;
 constexpr double kHighUsagePerPiece = 0.0125;
 // A block whose reads would take this fraction of a slow holder's rate stays on a faster one.
 constexpr double kMaxReadFraction = 1e-4;
+// Compaction would pull a packed block through the slow uplink again and again, so one stays there
+// only if the uplinks, or the lack of space, allow this many pieces of a stripe.
+constexpr double kMinLimitForPackedBlocks = 2;
 
 struct SlowHolder {
   size_t input = 0;
@@ -123,6 +126,7 @@ InputSources ChooseSlowHolders(const StripeProblem& problem, std::span<const Nod
   const double limit = ComputeSlowPieceLimit(topology);
   const int slot_count = std::min(problem.costs().max_pieces_per_rack(), kPreferredPiecesPerRack);
   for (const auto& [input, holder, desired_count, fast_holder_count] : candidates) {
+    if (problem.block(input).is_packed && limit < kMinLimitForPackedBlocks) continue;
     const int max_count = RoundPieceCount(std::min(desired_count, limit), problem.HashMembers());
     if (std::cmp_greater_equal(occupancy.nodes().size(), max_count) || nodes[input] != kNoNode ||
         occupancy.HasPiece(holder->node) || occupancy.CountPieces(holder->rack) >= slot_count) {

@@ -22,7 +22,7 @@ class SlowRackFillTest : public PlannerFixture {
   }
 
   // Returns the mean for stripes with two fast core racks and four blocks with a slow third rack.
-  double CountSlowPieces(float read_rate = 0) {
+  double CountSlowPieces(float read_rate = 0, bool is_packed = false) {
     constexpr int kStripeCount = 200;
     SeededRandom random(1);
     context_.keeps_rack_margin = true;
@@ -32,7 +32,10 @@ class SlowRackFillTest : public PlannerFixture {
         return std::array<RackId, 3>{0, 1, input < 4 ? kFirstSlowRack + (input / 2) : input / 2};
       });
       random.Shuffle(blocks);
-      for (Block& block : blocks) block.read_rate = read_rate;
+      for (Block& block : blocks) {
+        block.read_rate = read_rate;
+        block.is_packed = is_packed;
+      }
       const Plan plan = MakePlan(blocks);
       StripeLayout layout(topology_);
       for (const KeptReplica& kept : plan.kept) layout.AddPiece(topology_.rack_of(kept.node));
@@ -55,9 +58,10 @@ TEST_F(SlowRackFillTest, EmptierRacksKeepTheOnePieceThatARebuildCanSkip) {
   EXPECT_NEAR(CountSlowPieces(), 1, 0.01);
 }
 
-TEST_F(SlowRackFillTest, ReadBlocksStayOnFastNodes) {
+TEST_F(SlowRackFillTest, ReadOrPackedBlocksStayOnFastNodes) {
   SetUsage(kLargeCapacity, 0.5, 0.2);
   EXPECT_EQ(CountSlowPieces(/*read_rate=*/1000), 0);
+  EXPECT_EQ(CountSlowPieces(/*read_rate=*/0, /*is_packed=*/true), 0);
 }
 
 TEST_F(SlowRackFillTest, TheLimitRisesForSmallRacksAndForNearlyFullOnes) {

@@ -92,7 +92,8 @@ absl::Status ArchivalModel::SampleNight(double due_bytes) {
     if (sample_bytes >= due_bytes && workload.cold_blocks.size() >= kStripeBlockCount) break;
     const auto holders = placer.ChooseReplicas(random_.DrawBits(), block.length);
     if (!holders.ok()) return absl::OkStatus();
-    workload.cold_blocks.push_back({.length = block.length, .holders = *holders});
+    workload.cold_blocks.push_back(
+        {.length = block.length, .holders = *holders, .is_packed = block.is_packed});
     sample_bytes += block.length;
   }
   is_small_night_ = workload.cold_blocks.size() <= kMaxSmallNightBlockCount;

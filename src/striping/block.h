@@ -25,7 +25,8 @@ struct Block {
   float read_rate = 0;
   // Distinct nodes with a usable replica. kNoNode marks an unused entry, at any position.
   ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
-  uint8_t group = 0;  // The metadata group. The members of a stripe have the same.
+  uint8_t group = 0;       // The metadata group. The members of a stripe have the same.
+  bool is_packed = false;  // Compaction rewrites it when some of its objects are deleted.
 };
 
 // Returns whether an entry of Block::holders can be read.
