@@ -10,7 +10,7 @@ Slow racks have 20% of the disks and kept about 0.55 of a stripe's 14 pieces, wh
 - After the loss of a rack of three, a decode can skip one piece. Every further slow piece crosses a slow uplink.
 - A packed block is pulled through that uplink by each compaction.
 
-So on a large cluster the limit is one piece, and **the slow racks stay far emptier than the others**: 28% against 80% after the modelled year. The goal of ten points
+So on a large cluster the limit is one piece, and **the slow racks stay far emptier than the others**: 28% against 81% after the modelled year. The goal of ten points
 is met only where a second piece costs little: a rebuild that still takes under two minutes. Above 85% in the fast racks the limit rises too, since the pieces would go there anyway.
 
 ## Design
