@@ -34,8 +34,9 @@ def test_replicas_come_within_the_budget_and_go_without_encoding(create_cluster)
     objects = upload_blocks(cluster, [BLOCK_SIZE] * 40)
     run_job(cluster)
     s3 = cluster.create_s3_client()
-    first_key, second_key = list(objects)[:2]
-    stripe_ids = {stripe["id"] for stripe in list_stripes(cluster)}
+    stripes = list_stripes(cluster)
+    first_key, second_key = (piece["key"] for piece in stripes[0]["pieces"][:2])
+    stripe_ids = {stripe["id"] for stripe in stripes}
     archived = s3.head_object(Bucket=BUCKET, Key=first_key)
     assert archived["StorageClass"] == "STANDARD_IA"
 
@@ -65,4 +66,7 @@ def test_replicas_come_within_the_budget_and_go_without_encoding(create_cluster)
     wait_until(is_cold_after_job, "a job to drop the hot replicas")
     assert {stripe["id"] for stripe in list_stripes(cluster)} == stripe_ids
     assert s3.head_object(Bucket=BUCKET, Key=second_key)["StorageClass"] == "STANDARD_IA"
-    verify_archived_cluster(cluster, {key: objects[key] for key in list(objects)[2:]}, 0, 40)
+    # With several metadata groups, each may leave a remainder.
+    archived_count = 10 * len(stripes)
+    cold_objects = {key: objects[key] for key in objects.keys() - {first_key, second_key}}
+    verify_archived_cluster(cluster, cold_objects, len(objects) - archived_count, archived_count)
