@@ -92,3 +92,8 @@ An RPC handler is not told that its client has gone. So the client polls with a 
 ## The sample in use
 
 The sample has 200,000 blocks; with over 129 racks, 12 x racks², up to a million. Forecasts run in turn, and one ends with its command.
+
+### Skipping between the sample's runs
+
+Both passes still read all 18 million index entries to keep 1% of them. A page now seeks from one run of the sample to the next.
+**Question for one idle machine of 32 cores:** does that bring a night's forecast under a minute?
