@@ -11,8 +11,8 @@ namespace stripeline {
 // eight may be hedged that early; the others wait for `max_delay`. See journal/read-tail.md.
 //
 // If the median itself nears `max_delay`, all servers are saturated, and hedging each request would
-// multiply their load and keep them so. The delay then follows the median, up to `max_saturated_delay`. See
-// journal/scaling-of-groups.md.
+// multiply their load and keep them so. The delay then follows the median, up to
+// `max_saturated_delay`. See journal/scaling-of-groups.md.
 class HedgeDelay {
  public:
   HedgeDelay(Duration margin, Duration max_delay, Duration max_saturated_delay = {})
@@ -22,7 +22,8 @@ class HedgeDelay {
         median_(max_delay / kSaturationFactor) {}
 
   Duration GetDelay() const {
-    const Duration limit = std::clamp(kSaturationFactor * median_, max_delay_, max_saturated_delay_);
+    const Duration limit =
+        std::clamp(kSaturationFactor * median_, max_delay_, max_saturated_delay_);
     return credit_ < kRequestsPerHedge ? limit : std::min(limit, (2 * median_) + margin_);
   }
 
