@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from support.cluster import DEFAULT_META_GROUP_COUNT, Cluster, wait_until
+from support.cluster import Cluster, wait_until
 from support.s3 import KIB, MIB
 from support.s3_peers import run_seaweedfs
 from support.storage import get_space, wait_until_settled
@@ -64,8 +64,7 @@ def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) 
     subprocess.check_call(command, env=environment)
     elapsed_s = time.monotonic() - start_time
     subprocess.check_call([*rclone, "check", "--download", source, "new:media"], env=environment)
-    max_count = 9 * DEFAULT_META_GROUP_COUNT
-    wait_until(lambda: get_space(cluster)["backlog_block_count"] <= max_count, "the backlog")
+    wait_until(lambda: get_space(cluster)["stripe_count"], "the first stripe")
     wait_until_settled(cluster)
     space = get_space(cluster)
     assert space["object_bytes"] == total_bytes, space
@@ -78,6 +77,7 @@ def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) 
             for name in ("archiver0", "archiver1")
         ),
         "parity_ratio": round(space["parity_bytes"] / space["archived_bytes"], 3),
+        "backlog_block_count": space["backlog_block_count"],
         "footprint": round(space["live_copy_bytes"] / total_bytes, 3),
     }
 
