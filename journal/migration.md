@@ -43,6 +43,6 @@ The fault simulation passed 156 schedules, with rollbacks and groups too, when h
 
 ## Not done
 
-A round of few, unequal blocks is not postponed. In a store of 60 MiB, whose block size was still growing, the parity was 0.73 and 0.81 of the data.
+A round of few, unequal blocks is not postponed. In a store of 60 MiB, whose block size was still growing, the parity was 0.73 and 0.81 of the data, and in one of 10 MiB up to 1.55. The next step is to leave such stripes for a later round while space allows.
 
 The dedicated blocks of an upload whose slot moves to another group before its commit lose the flag, and wait for a job. So do uploads during a rolling upgrade.

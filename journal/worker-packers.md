@@ -36,6 +36,13 @@ ad20390's CPU time. **The cost:** at such rates a PUT takes a fifth more CPU tim
 
 Two changes followed, and were not timed apart: in a small cluster a worker's packer sends on its own connections, and the pool holds up to 256 open writes.
 
+| Final run | 4 KiB, 512 connections | 256 KiB |
+|---|---|---|
+| ad20390 | 25,770; 24,091; 24,515: 425 | 2,210; 2,106; 2,135: 6,189 |
+| 5e90c68 | 24,063; 22,880; 23,188: 442 | 2,046; 2,033; 2,027: 6,250 |
+
+**Both stay 5% behind.** The cause is not isolated. These rows last two seconds, of which the first part goes through the one packer, and an upload's transaction does more than in ad20390.
+
 ## Lookups and decoding
 
 | Spacing of lookup batches, for a round trip `t` | GETs/s of 4 KiB | CPU µs |
@@ -45,7 +52,8 @@ Two changes followed, and were not timed apart: in a small cluster a worker's pa
 | `t` x (`t` / 5 ms)³, at least 200 µs | 17,726; 17,131; 16,869 | 610 |
 | **The same, at least 100 µs** | 19,408; 20,350; 20,922 | 607 |
 
-A worker's decode memory held four of a stream's eight slices. A decode now borrows from the idle read-ahead memory, so the total is unchanged.
+A worker's decode memory held four of a stream's eight slices. A decode now borrows from the idle read-ahead memory, so the total is unchanged. **The gain is not shown:** the idle runs read
+extents of 4 MiB, which have only four slices, at 228 to 237 MB/s with and without it. I first took those for 8 MiB, and the goal for met. A run with 16 MiB extents had no idle machine.
 
 ## What stands in the way
 
