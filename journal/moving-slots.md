@@ -29,7 +29,7 @@ Other choices:
 |---|---|---|
 | How a batch survives a crash | Read it again, with the same ID: then the destination may hold other contents, even from a lost history. Or store it. | Store it: one large value, overwritten each time |
 | Changed names | A set needs a version in each entry, and leaves deletion markers all over. A log needs neither. | A log of keys, read from a cursor |
-| Several destinations in one scan | Splitting 1 into 8 reads the store 4.4 times, against once. Reading is the small part (below). | One destination a pass |
+| Several destinations in one scan | Splitting 1 into 8 reads the store 4.4 times, against once. | One destination a pass |
 | Parts, whose keys have no slot | Rewrite them under new keys; an index by upload ID; or treat them as children of their upload | Children. The cursor can stop inside an upload. |
 | Deletes during a move | Holding all until the end would free no space for hours | Held until the destination has applied a later batch |
 | Counters | The destination's imports count only at the handover, when the source subtracts the same sum | Totals stay exact. Usage by bucket counts stored records, so it is too high during a move, and says so. |
@@ -65,3 +65,29 @@ It excuses what a single group suffers too: a rolled-back group that forgets an 
 | Two moves, four batches, one rollback (`STRIPELINE_FULL_MODELS=1`) | 29 million | Holds |
 
 It has two groups and one rollback, and treats the root as global state. Three groups, and rollbacks of the root or of several groups, are only simulated.
+
+## The simulation
+
+`fault_simulation --groups N --moves` sets random targets every few seconds. It injects faults, and takes the snapshots for rollbacks, right at the transactions of a move. A new owner must have exactly the last owner's names, and at
+the end every byte must have one name. Five planted bugs each fail within 12 seeds.
+
+| Finding | Cause and fix |
+|---|---|
+| Wrong object counts, in 1 of about 100 schedules. It could have lost names without any rollback. | Slots came back before their source had ended their move, whose purge then covered them. The model had that guard; the code did not. |
+| No group owned any slot, and nothing was frozen | The destination lost one unwitnessed entry, its last batch, after the source had purged. The root now witnesses the completion first. |
+| An adoption discarded names that the destination had copied | Purges now wait during a freeze, and an adoption keeps what is there |
+
+After these fixes, 133 consecutive schedules of three groups with rollbacks passed. A handover outside faults is checked to take under a second of simulated time.
+
+## Speed
+
+Ten voters shared one 32-core machine with other work, at a load average of 60 to 90, so these are single, noisy runs with batches of 1,000 names. [scaling-of-groups.md](scaling-of-groups.md) has separate machines.
+
+| Half of | Customers | Copy | Copy and purge |
+|---|---|---|---|
+| 4 million objects | 64 GET and 64 PUT clients, for the first seconds. Their p99 went from 25 and 99 ms to 29 and 136 ms. | About 20,000 names/s | 190 s |
+| 1 million objects | None | 13,500 names/s | 60 s |
+
+A batch costs two commits and two read barriers in series, 50 to 75 ms here, while the destination's writer is 20% busy. A purge read only 4,000 names for each commit, on the event loop, however few it removed.
+So batches now have 3,000 names, and a purge reads up to 50,000 on another thread and removes 2,000. **The gain of that is not measured.** At 20,000 a second, 150 million names would take two hours, and as long to purge.
+To try next: several batches in flight, and several destinations in one scan.

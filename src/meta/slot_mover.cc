@@ -29,8 +29,14 @@ Task<void> SlotMover::MoveSlotsForever() {
 Task<void> SlotMover::PurgeNamesForever() {
   while (true) {
     co_await writer_.WaitUntilDue(metadata::IsPurgeDue);
-    if (!(co_await writer_.RunStep(metadata::PurgeNames)).ok()) co_await Sleep(kRetryInterval);
+    if (!(co_await RunPurgeStep()).ok()) co_await Sleep(kRetryInterval);
   }
+}
+
+Task<absl::Status> SlotMover::RunPurgeStep() {
+  CO_ASSIGN_OR_RETURN(metadata::PurgePage page, co_await writer_.Read(metadata::ReadPurgePage));
+  co_return co_await writer_.RunStep(
+      [page = std::move(page)](Transaction& state) { return metadata::PurgeNames(state, page); });
 }
 
 Task<absl::Status> SlotMover::RunMoveStep() {

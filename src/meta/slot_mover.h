@@ -25,6 +25,7 @@ class SlotMover {
     bool is_complete = false;
   };
 
+  Task<absl::Status> RunPurgeStep();
   Task<absl::Status> RunMoveStep();
   Task<absl::Status> SendRequest(const proto::OutgoingMove& move,
                                  const proto::ImportNamesRequest& request);

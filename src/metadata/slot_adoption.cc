@@ -33,10 +33,10 @@ bool IsBucketDeleted(const Reader& state, std::string_view key) {
 
 }  // namespace
 
-void ContinueAdoption(Transaction& state, proto::SlotState& slots) {
+void ContinueAdoption(Transaction& state, const PurgePage& page, proto::SlotState& slots) {
   proto::SlotPurge& adoption = *slots.mutable_adoptions(0);
   std::vector<std::pair<std::string, std::string>> kept_names;
-  VisitNamePage(state, adoption, [&](const std::string& key) {
+  VisitPurgePage(state, page, adoption, [&](const std::string& key) {
     if (IsBucketDeleted(state, key)) return RemoveTransferredRecord(state, key);
     kept_names.emplace_back(key, state.store().Get(key).value_or(""));
     UpdateNameIndexes(state, key, kept_names.back().second, -1);

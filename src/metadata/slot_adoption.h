@@ -4,13 +4,12 @@
 // a group, with those of their names that it still has: a copy that was not complete, or not
 // purged.
 
-#include "metadata/transaction.h"
-#include "proto/slot_records.pb.h"
+#include "metadata/slot_purges.h"
 
 namespace stripeline::metadata {
 
 // Counts one page of the names of the first adoption, and after the last claims its slots. The
 // caller stores `slots`.
-void ContinueAdoption(Transaction& state, proto::SlotState& slots);
+void ContinueAdoption(Transaction& state, const PurgePage& page, proto::SlotState& slots);
 
 }  // namespace stripeline::metadata

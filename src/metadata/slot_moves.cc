@@ -19,7 +19,7 @@ namespace {
 
 // Each batch is one transaction of the destination, which its customers' transactions wait for.
 constexpr uint64_t kMaxBatchChangeCount = 2000;
-constexpr int kMaxBatchScannedCount = 1000;
+constexpr int kMaxBatchScannedCount = 3000;
 constexpr size_t kMaxBatchBytes = kMiB;  // One more record may have 4 MiB.
 constexpr size_t kMaxBatchReadCount = 50'000;
 

@@ -142,7 +142,8 @@ class SlotMovesTest : public MetadataTest {
 
   void Settle() {
     for (const GroupId group : {kOther, kRootGroup}) {
-      while (IsPurgeDue(GetState(group))) ASSERT_EQ(RunStep(group, PurgeNames), absl::OkStatus());
+      const auto purge = [](Transaction& state) { return PurgeNames(state, ReadPurgePage(state)); };
+      while (IsPurgeDue(GetState(group))) ASSERT_EQ(RunStep(group, purge), absl::OkStatus());
       while (!CallIn(group, proto::CollectGarbageRequest()).finished()) {
       }
       SendReleases(group);
@@ -228,14 +229,13 @@ class SlotMovesTest : public MetadataTest {
 };
 
 TEST_F(SlotMovesTest, MovesNamesThatChangeDuringTheCopy) {
-  constexpr int kObjectCount = 5000;
+  constexpr int kObjectCount = 10'000;
   for (const char* key : {"a", "b", "z"}) PutObject(FindKey(key));
   const proto::CommitWriteRequest overwrite = OpenObject(FindKey("a"), {"newer"});
   for (int index = 0; index < kObjectCount; ++index) {
     CallIn(kRootGroup, MakeRequest<proto::CommitWriteRequest>(absl::StrCat("m", index)));
   }
   StartRootMove();
-  CopyBatch();
   CopyBatch();
   ASSERT_FALSE(GetMove().cursor().is_finished());
   CallIn(kRootGroup, overwrite);
@@ -261,16 +261,16 @@ TEST_F(SlotMovesTest, MovesNamesThatChangeDuringTheCopy) {
 TEST_F(SlotMovesTest, MovesThePartsOfUploadsAndForgetsAnAbortedOne) {
   auto abort = MakeRequest<proto::AbortUploadRequest>(FindKey("a"));
   abort.set_upload_id(CreateUpload(abort.key(), 1500));
-  const std::string upload_id = CreateUpload(key_, 2500);
+  const std::string upload_id = CreateUpload(key_, 5000);
   CreateUpload(FindKey("stays", kRootGroup), 3);
   StartRootMove();
-  for (int index = 0; index < 3; ++index) CopyBatch();
+  for (int index = 0; index < 2; ++index) CopyBatch();
   ASSERT_NE(GetMove().cursor().child_key(), "");
   CallIn(kRootGroup, abort);
-  PutEmptyPart(key_, upload_id, 2501);
+  PutEmptyPart(key_, upload_id, 5001);
   FinishMove();
   ExpectConsistency();
-  EXPECT_EQ(CountParts(kOther), 2501);
+  EXPECT_EQ(CountParts(kOther), 5001);
   EXPECT_EQ(CountParts(kRootGroup), 3);
 }
 

@@ -13,13 +13,15 @@
 namespace stripeline::metadata {
 namespace {
 
+constexpr size_t kMaxReadCount = 50'000;
 // The writer's event loop runs each step, so these bound the delay of customers' transactions.
 constexpr uint64_t kMaxTrimmedCount = 2000;
-constexpr size_t kMaxReadCount = 4000;
-constexpr size_t kMaxPurgedCount = 1000;
+constexpr size_t kMaxPurgedCount = 2000;
 constexpr size_t kMaxPurgedBytes = kMiB;
 
 constexpr std::string_view kChangeLogStartKey = "Mslot_change_start";
+// Holds a random ID, which changes whenever a purge or an adoption ends.
+constexpr std::string_view kFinishedScanKey = "Mslot_finished_scan";
 
 // Returns the first logged change that is still needed.
 uint64_t GetNeededSequence(const Reader& state, const proto::CursorRecord& cursors) {
@@ -93,25 +95,41 @@ void TrimNameChanges(Transaction& state) {
   state.Put(kChangeLogStartKey, position);
 }
 
-void VisitNamePage(Transaction& state, proto::SlotPurge& scan,
-                   absl::FunctionRef<void(const std::string& key)> visit) {
-  std::vector<std::string> keys;
+PurgePage ReadPurgePage(const Reader& state) {
+  const auto slots = state.GetOrDefault<proto::SlotState>(kSlotStateKey);
+  const auto purge = FindRunnablePurge(state, slots);
+  if (slots.adoptions().empty() && purge == slots.purges().end()) return {};
+  PurgePage page{.scan = slots.adoptions().empty() ? *purge : slots.adoptions(0),
+                 .finished_scan_id = state.store().Get(kFinishedScanKey).value_or("")};
+  page.end = page.scan.cursor();
   size_t value_bytes = 0;
-  ScanNames(state, SlotSet(scan.slots()), /*with_children=*/false, kMaxReadCount,
-            *scan.mutable_cursor(), [&](std::string_view key, std::string_view value) {
-              if (keys.size() == kMaxPurgedCount || value_bytes >= kMaxPurgedBytes) return false;
-              keys.emplace_back(key);
+  ScanNames(state, SlotSet(page.scan.slots()), /*with_children=*/false, kMaxReadCount, page.end,
+            [&](std::string_view key, std::string_view value) {
+              if (page.keys.size() == kMaxPurgedCount || value_bytes >= kMaxPurgedBytes)
+                return false;
+              page.keys.emplace_back(key);
               value_bytes += value.size();
               return true;
             });
-  for (const std::string& key : keys) {
+  return page;
+}
+
+void VisitPurgePage(Transaction& state, const PurgePage& page, proto::SlotPurge& scan,
+                    absl::FunctionRef<void(const std::string& key)> visit) {
+  if (scan.SerializeAsString() != page.scan.SerializeAsString() ||
+      state.store().Get(kFinishedScanKey).value_or("") != page.finished_scan_id) {
+    return;
+  }
+  for (const std::string& key : page.keys) {
     if (state.written_bytes() > kMaxPurgedBytes) {
       scan.clear_cursor();
-      scan.mutable_cursor()->set_key(key);
-      break;
+      return scan.mutable_cursor()->set_key(key);
     }
-    visit(key);
+    // A completion may have expired.
+    if (state.Contains(key)) visit(key);
   }
+  *scan.mutable_cursor() = page.end;
+  if (page.end.is_finished()) state.PutBytes(std::string(kFinishedScanKey), state.request_id());
 }
 
 bool IsPurgeDue(const Reader& state) {
@@ -124,18 +142,18 @@ bool IsPurgeDue(const Reader& state) {
              GetNeededSequence(state, state.GetOrDefault<proto::CursorRecord>(kCursorKey));
 }
 
-absl::Status PurgeNames(Transaction& state) {
+absl::Status PurgeNames(Transaction& state, const PurgePage& page) {
   TrimNameChanges(state);
   proto::SlotState slots = LoadSlotState(state);
   CancelImports(state, slots, [&](const auto& move) { return PrecedesRecovery(state, move); });
   if (MayDropSupersededSlots(state, slots)) DropSupersededSlots(slots);
   const auto index = static_cast<int>(FindRunnablePurge(state, slots) - slots.purges().begin());
   if (!slots.adoptions().empty()) {
-    ContinueAdoption(state, slots);
+    ContinueAdoption(state, page, slots);
   } else if (index < slots.purges_size()) {
     proto::SlotPurge& purge = *slots.mutable_purges(index);
-    VisitNamePage(state, purge,
-                  [&](const std::string& key) { RemoveTransferredRecord(state, key); });
+    VisitPurgePage(state, page, purge,
+                   [&](const std::string& key) { RemoveTransferredRecord(state, key); });
     if (!purge.is_counted()) state.TakeSpaceDeltas();
     if (purge.cursor().is_finished()) slots.mutable_purges()->DeleteSubrange(index, 1);
   }
