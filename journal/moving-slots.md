@@ -69,7 +69,7 @@ It has two groups and one rollback, and treats the root as global state. Three g
 ## The simulation
 
 `fault_simulation --groups N --moves` sets random targets every few seconds. It injects faults, and takes the snapshots for rollbacks, right at the transactions of a move. A new owner must have exactly the last owner's names, and at
-the end every byte must have one name. Five planted bugs each fail within 12 seeds.
+the end every byte must have one name. Six planted bugs each fail; none of them needs a rollback.
 
 | Finding | Cause and fix |
 |---|---|

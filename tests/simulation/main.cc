@@ -37,7 +37,7 @@ int main(int argc, char** argv) {
       {"take-back-complete-move", PlantedBug::kTakeBackCompleteMove},
       {"ignore-slot-coverage", PlantedBug::kIgnoreSlotCoverage},
       {"drop-foreign-releases", PlantedBug::kDropForeignReleases},
-      {"unfreeze-without-moved-names", PlantedBug::kUnfreezeWithoutMovedNames},
+      {"release-moved-extents", PlantedBug::kReleaseMovedExtents},
   };
   uint64_t seed = 0;
   stripeline::simulation::ScheduleOptions options;

@@ -10,6 +10,7 @@
 #include "tests/simulation/lease_invariants.h"
 #include "tests/simulation/meta_server.h"
 #include "tests/simulation/node.h"
+#include "tests/support/metadata_checker.h"
 #include "tests/support/reference_encoder.h"
 
 namespace stripeline::simulation {
@@ -114,15 +115,17 @@ void ApplyMoveBug(World& world, const proto::MetaRequest& request, proto::MetaRe
       body.set_owned_slots(SlotSet::Select(is_first).Encode());
     });
   }
-  if (world.bug == PlantedBug::kUnfreezeWithoutMovedNames) {
-    EditResponse<proto::DumpObjectsRequest>(request, response, [&](auto& body) {
-      const auto is_moved = [&](const proto::ObjectRecord& object) {
-        return !object.extents().empty() &&
-               GetOwnerGroup(object.extents(0).block_id()) != request.group_id();
-      };
-      auto& objects = *body.mutable_objects();
-      objects.erase(std::remove_if(objects.begin(), objects.end(), is_moved), objects.end());
-    });
+  if (world.bug == PlantedBug::kReleaseMovedExtents &&
+      HasMethod<proto::ImportNamesRequest>(request) &&
+      metadata::ParseRecord<proto::ImportNamesResponse>(response.body()).state() ==
+          proto::ImportNamesResponse::COMPLETE) {
+    for (const auto& extent :
+         metadata::ListNamedExtents(world.metas[request.group_id()]->state())) {
+      proto::ApplyReleasesRequest release;
+      release.add_records()->add_block_ids(extent.block_id());
+      if (GetOwnerGroup(extent.block_id()) == request.group_id()) continue;
+      world.GetIdOwner(extent.block_id()).RunRequest(release).IgnoreError();
+    }
   }
 }
 

@@ -43,7 +43,7 @@ enum class PlantedBug : uint8_t {
   kTakeBackCompleteMove,
   kIgnoreSlotCoverage,  // A listing takes each answer to cover the group's first slots.
   kDropForeignReleases,
-  kUnfreezeWithoutMovedNames,  // fsck skips foreign extents. It needs rollbacks too.
+  kReleaseMovedExtents,  // A source releases the blocks of the names that it has given away.
 };
 
 struct ScheduleOptions {

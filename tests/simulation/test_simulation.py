@@ -226,6 +226,7 @@ def test_planted_bug_across_groups_is_caught(bug: str, expected_violation: str) 
         ("take-back-complete-move", "two owners"),
         ("ignore-slot-coverage", "listing|bucket"),
         ("drop-foreign-releases", "owner"),
+        ("release-moved-extents", "a file that another group needs"),
     ],
 )
 def test_planted_bug_in_a_move_is_caught(bug: str, expected_violation: str) -> None:
