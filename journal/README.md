@@ -142,6 +142,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [Deterministic simulation](deterministic-simulation.md)
 - [How the lab measures](lab-measurement.md)
 - [What fault runs in the lab found](fault-findings.md)
+- [The features of 0.3.0 together, under faults](features-combined.md)
 - [Audit of the promises](audit.md)
 - [The lab on 66 machines](full-size-lab.md)
 - [The time of CI](ci-time.md)
