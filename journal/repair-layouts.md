@@ -116,3 +116,5 @@ About the pieces of a stripe in one rack: A batch keeps to three unless that cos
 crossings, or 0.4% of its blocks their fastest replica, as two-rack placement with slow racks does.
 
 Stripes lie as 3+3+3+3+2, or with one piece elsewhere. It takes about one block for each triple of racks, in each metadata group.
+
+In the model of one-uplink-three-rack: No new stripe has four pieces in a rack. On model-julebrook 0.15% do, and that [margin](../docs/planning.md#layouts) makes its job 3% longer.
