@@ -10,3 +10,16 @@ def edit_topology(cluster: Cluster, edit_text: Callable[[str], str]) -> None:
     path = cluster.directory / "topology.toml"
     path.write_text(edit_text(path.read_text()))
     run_stripeline("init", "--topology", path, "--dir", cluster.directory)
+
+
+def use_fixed_weights(cluster: Cluster) -> None:
+    """Lets small nodes take writes until they are full. Takes effect when r0n0 next starts.
+
+    With equal weights, placement follows the capacities, and so the fill of this machine's disk.
+    """
+
+    def add_weight(text: str) -> str:
+        assert 'name = "r0n0"' in text
+        return text.replace('name = "r0n0"', 'name = "r0n0"\nplacement_weight = 1.001')
+
+    edit_topology(cluster, add_weight)

@@ -11,10 +11,17 @@ from support.cluster import Cluster, wait_until
 from support.mounts import mount_tmpfs
 from support.polling import poll_until
 from support.s3 import MIB
+from support.topology_file import use_fixed_weights
 
 
 def fill_disk(disk: Path, free_bytes: int) -> None:
     (disk / "other-file").write_bytes(bytes(shutil.disk_usage(disk).free - free_bytes))
+
+
+def restart_with_fixed_weights(cluster: Cluster) -> None:
+    cluster.stop()
+    use_fixed_weights(cluster)
+    cluster.start()
 
 
 def test_half_of_the_reserve_stays(
@@ -27,6 +34,7 @@ def test_half_of_the_reserve_stays(
         node_disks={"r3n0": [disk]},
         settings="[maintenance]\nrebalance_threshold = 0",
     )
+    restart_with_fixed_weights(cluster)
     fill_disk(disk, 11 * MIB)
     time.sleep(3)  # The node reports its space.
     upload_blocks(cluster, [MIB // 4] * 80)
@@ -44,6 +52,7 @@ def test_exhausted_disk_does_not_withhold_the_reserve_of_another(
         node_disks={"r3n0": disks},
         settings="[maintenance]\nrebalance_threshold = 0",
     )
+    restart_with_fixed_weights(cluster)
     upload_blocks(cluster, [MIB // 4] * 280)
 
     def fill_with_uploads() -> bool:

@@ -14,7 +14,7 @@ from support.cluster import Cluster
 from support.disks import get_disk_paths
 from support.raw_s3 import RawS3Client
 from support.s3 import MIB
-from support.topology_file import edit_topology
+from support.topology_file import edit_topology, use_fixed_weights
 
 NODES_PER_RACK = 14
 SMALL_NODES = [f"r{rack}n{index}" for rack in range(3) for index in range(1, NODES_PER_RACK)]
@@ -28,6 +28,7 @@ def test_puts_succeed_beside_full_nodes(
         start=False, rack_count=3, nodes_per_rack=NODES_PER_RACK, node_disks=disks
     )
     edit_topology(cluster, lambda text: text.replace("disks = ", 'capacity = "2MiB"\ndisks = '))
+    use_fixed_weights(cluster)
     cluster.start()
     client = RawS3Client(cluster)
     client.send_checked("PUT", f"/{BUCKET}/")
