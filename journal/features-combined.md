@@ -54,3 +54,7 @@ for exact counts), and the browser test (always one group).
 
 Restores under load; a rolling upgrade with these features; form uploads, CORS and nightly transitions under faults; more than two lost nodes; power loss; slow racks;
 and moves of more than a few thousand names.
+
+## Again, after the larger batches of a move
+
+On 9d0a7c83, two further runs of the same load with random moves under faults (seeds 21 and 22; 72,800 requests) had no violation. Seeds 7000 to 7023 and 7083 of `fault_simulation --groups 3 --moves --rollbacks` pass.

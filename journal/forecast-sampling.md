@@ -97,3 +97,13 @@ The sample has 200,000 blocks; with over 129 racks, 12 x racks², up to a millio
 
 Both passes still read all 18 million index entries to keep 1% of them. A page now seeks from one run of the sample to the next.
 **Question for one idle machine of 32 cores:** does that bring a night's forecast under a minute?
+
+`archiver_scale.sh DIRECTORY 2400 18000000 plan`, with the metas and the archiver restarted on the other build between runs:
+
+| | In order, s |
+|---|---|
+| With the seeks | 23.8, 23.7, 17.3 |
+| ba77f136, without them | 77.3, 25.5 |
+
+Both forecast 3,934 s, and count the blocks to within 0.03%. **The goal is met.** Much of the earlier miss was probably a database that had not settled after its bulk load: the second old run was
+under a minute too, and all runs grew faster as the load average fell from 19 to 11. So the seeks gain between 2 and 50 s, which these few runs do not narrow down.

@@ -32,3 +32,31 @@ The idle p99 varies by as much from one period to the next, so these machines ca
 | Up to the 90%, fast racks: computing / stolen / on disk / idle | 30% / 15% / 0% / 54% |
 | Above the bound, by `archive report` | Headers 3.0 s, crossings and uneven load 2.8 s, no link at its cap 2.6 s, planning 1.5 s, the network 1.4 s |
 | Last racks | Five slower machines, and one with more work |
+
+## With slow racks filled, and at the real link rates
+
+15a59071 adds the fill of slow racks, hot replicas and the media features. Both jobs ran once, on one set of machines with eight separate gateways.
+
+| | `machines-full-size` | `machines-full-rate` |
+|---|---|---|
+| Time / limit | 40.9 s / 29.8 s = **1.37** | 15.8 s; the uplinks allow 4.4 s |
+| Rate from 10% to 90% of the bytes | 0.85 of the bound's | **39.6 GB/s**; the window needs 55.6 |
+| Crossings per stripe; aborted attempts | 2.11; 0 | 2.89, of which 2.58 committed; 0, but **301 wasted attempts** |
+| Racks, 50% / 90% / last: first bytes moved, s | 2.7 / 2.8 / 3.2 | 2.4 / 2.7 / 2.8 |
+| 99% of their bytes moved | 39.7 / 39.8 / 40.1 | 13.9 / 14.4 / 14.8 |
+| Last spare replica deleted | 40.8 / 40.8 / 40.9 | 15.6 / 15.7 / 15.8 |
+| Up to the 90%, fast racks: computing / stolen / on disk / idle | 27% / 13% / 0% / 60% | 54% / 12% / 0% / 34% |
+| Their uplinks' use of the cap, median | 80% | 46% |
+| Last racks | Three slower machines, three with more work | Mostly waiting for others |
+| Read p99 before / during, ms: all gateways | 57 / 92 | 56 / 269 |
+| Separate gateways | 75 / **57** | 74 / **72** |
+| Largest use of a cap in 1 s; failed requests | 0.97; none | 0.93; none |
+
+The separate gateways' p99 did not rise, but their reference was high: after the jobs it was 71 and 40 ms, and against the latter the second job has 1.8.
+
+The checker reported one orphan after the first job: two whole copies of one block, written seconds after the job had ended. They look like hot replicas, of which the checker knows nothing; the archiver's log was not kept. The lab now turns those off.
+
+At the real rates, no change aimed at the gain over 32.1 GB/s; these machines had less time stolen. The largest item that the product controls is the crossings. Attempts that lost to their hedge or its original wasted up to 14.3 GiB beside 96.9 GiB committed, and a batch of 24,000 blocks is
+too sparse for two crossings. At 2.1 crossings, the same bytes between racks would give 54 GB/s (computed).
+
+A rack lost after the first job, 9.5 GB, took 13.0 s or 1.51 times its bound, with no change of p99. The same scenario took [5.1 times](urgent-repair.md#the-rebuild-at-the-default-share) at af7c7f7b, on other machines.

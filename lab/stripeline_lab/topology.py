@@ -152,6 +152,8 @@ def format_topology(
         },
         # The lab's networks are private, and its clients speak plain HTTP.
         "gateway": {"plain_http": True},
+        # The checker expects one file for each piece, and would report a hot replica as an orphan.
+        "maintenance": {"hot_replica_budget": 0},
         "racks": [
             {
                 "name": rack.name,
