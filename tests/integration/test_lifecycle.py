@@ -217,7 +217,7 @@ def test_undelete_after_archival_compaction_and_repair(
     assert get_rewritten_bytes(cluster) > rewritten_bytes
     node = list_stripes(cluster)[-1]["pieces"][0]["node"]
     cluster.stop(node)
-    cluster.run("drain", node, "--no-wait")
+    cluster.run("drain", node)  # fsck reports the stopped node until the drain has ended.
     wait_until_evacuated(cluster, {node})
 
     object_count = run_fsck(cluster, "--quick")["object_count"]
