@@ -142,8 +142,15 @@ def test_only_the_faulty_disk_is_taken_out(
     assert f"{gauge} 1" in fetch_metrics(cluster, NODE)
 
     wait_until(lambda: not setup.list_files(faulty_path), "the disk's copies are rebuilt")
-    setup.upload_objects()
-    assert healthy_files < setup.list_files(*healthy_paths)
+
+    def have_healthy_disks_grown() -> bool:
+        # The gateway avoids the node for a few seconds after the failed write.
+        setup.upload_objects()
+        files = setup.list_files(*healthy_paths)
+        assert healthy_files <= files
+        return healthy_files < files
+
+    wait_until(have_healthy_disks_grown, "the healthy disks receive copies")
     setup.assert_healthy()
 
     disk.set_fault("none")
