@@ -1,6 +1,6 @@
-// Prepares the measurement of a node's restart: gives the first three nodes of a running cluster
-// --pieces tiny blocks each, with real records in `meta`. The files are written directly and not
-// synced, since S3 would take an hour. Then time the restart, which includes the reconcile:
+// Prepares the measurement of a node's restart: gives the first node of each of three racks of a
+// running cluster --pieces tiny blocks, with real records in `meta`. The files are written directly
+// and not synced, since S3 would take an hour. Then time the restart, which includes the reconcile:
 //
 //   stripeline cluster down --dir DIR --only r0n0
 //   time stripeline cluster up --dir DIR --only r0n0
@@ -69,8 +69,14 @@ Task<absl::Status> LoadPieces(const ClusterConfig& config, int piece_count) {
   MetaClient meta(co_await asio::this_coro::executor, tls, config);
   CO_ASSIGN_OR_RETURN(const auto view, co_await meta.Call(proto::GetClusterViewRequest()));
   std::vector<proto::NodeRecord> nodes(view.nodes().begin(), view.nodes().end());
-  if (nodes.size() < kReplicaCount) co_return absl::FailedPreconditionError("too few nodes");
-  std::ranges::sort(nodes, {}, [](const auto& node) { return node.declaration().name(); });
+  std::ranges::sort(nodes, {}, [](const auto& node) {
+    return std::pair(node.declaration().rack_name(), node.declaration().name());
+  });
+  // Repair would move replicas that share one rack.
+  const auto duplicates = std::ranges::unique(
+      nodes, {}, [](const auto& node) { return node.declaration().rack_name(); });
+  nodes.erase(duplicates.begin(), duplicates.end());
+  if (nodes.size() < kReplicaCount) co_return absl::FailedPreconditionError("too few racks");
   nodes.resize(kReplicaCount);
   proto::CreateBucketRequest create;
   create.set_bucket(kBucket);
