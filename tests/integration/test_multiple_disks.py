@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import shutil
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,8 @@ from support.storage import Record, list_blocks, list_piece_files, run_fsck, wai
 BUCKET = "media"
 BLOCK_SIZE = 70_000
 NODE = "r0n0"
+# A gateway avoids a node for this long after a failed write: kWriteFailurePeriod.
+WRITE_FAILURE_PERIOD_S = 3
 
 
 class DiskCluster:
@@ -142,15 +145,9 @@ def test_only_the_faulty_disk_is_taken_out(
     assert f"{gauge} 1" in fetch_metrics(cluster, NODE)
 
     wait_until(lambda: not setup.list_files(faulty_path), "the disk's copies are rebuilt")
-
-    def have_healthy_disks_grown() -> bool:
-        # The gateway avoids the node for a few seconds after the failed write.
-        setup.upload_objects()
-        files = setup.list_files(*healthy_paths)
-        assert healthy_files <= files
-        return healthy_files < files
-
-    wait_until(have_healthy_disks_grown, "the healthy disks receive copies")
+    time.sleep(WRITE_FAILURE_PERIOD_S)
+    setup.upload_objects()
+    assert healthy_files < setup.list_files(*healthy_paths)
     setup.assert_healthy()
 
     disk.set_fault("none")
