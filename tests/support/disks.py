@@ -3,8 +3,9 @@
 import contextlib
 import os
 import re
+import shutil
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from support.cluster import Cluster, wait_until
@@ -76,6 +77,18 @@ def has_min_size(file: str | Path, min_bytes: int) -> bool:
         return False
 
 
+def copy_running_disk(
+    path: Path, destination: Path, copy_file: Callable[[str, str], object] = shutil.copy2
+) -> Path:
+    """Omits the files that the disk's node renames or deletes during the copy."""
+
+    def copy_existing_file(source: str, target: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            copy_file(source, target)
+
+    return shutil.copytree(path, destination, copy_function=copy_existing_file)
+
+
 def list_missing_files(cluster: Cluster, min_bytes: int = 0) -> list[str]:
     """Returns the files of live copies that are absent or shorter than `min_bytes`."""
     copies = [copy for block in list_blocks(cluster) for copy in block["copies"]]
@@ -95,7 +108,10 @@ def wait_until_idle(path: Path) -> None:
     """Waits until no piece file of the disk at `path` has been modified for two seconds."""
 
     def is_idle() -> bool:
-        return all(time.time() - file.stat().st_mtime > 2 for file in list_disk_files(path))
+        try:
+            return all(time.time() - file.stat().st_mtime > 2 for file in list_disk_files(path))
+        except FileNotFoundError:
+            return False
 
     wait_until(is_idle, f"the end of the writes to {path}")
 

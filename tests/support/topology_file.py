@@ -15,7 +15,7 @@ def edit_topology(cluster: Cluster, edit_text: Callable[[str], str]) -> None:
 def use_fixed_weights(cluster: Cluster) -> None:
     """Lets small nodes take writes until they are full. Takes effect when r0n0 next starts.
 
-    With equal weights, placement follows the capacities, and so the fill of this machine's disk.
+    With equal weights, placement follows the capacities, and so the usage of every file system.
     """
 
     def add_weight(text: str) -> str:

@@ -6,7 +6,6 @@ return with their contents from before the job, under running nodes.
 
 import contextlib
 import os
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -16,7 +15,13 @@ from stripeline_lab.emulated_disk import EmulatedDisk
 from stripeline_lab.scenario import DiskModel
 from support.archival import get_job_status, start_job, upload_blocks, wait_for_job
 from support.cluster import Cluster, wait_until
-from support.disks import NO_SCRUB_SETTINGS, get_disk_paths, list_disk_files, wait_for_disk_state
+from support.disks import (
+    NO_SCRUB_SETTINGS,
+    copy_running_disk,
+    get_disk_paths,
+    list_disk_files,
+    wait_for_disk_state,
+)
 from support.monitoring import wait_for_leases, wait_for_node_state
 from support.processes import restart_processes
 from support.readability import list_unreadable_keys
@@ -60,7 +65,7 @@ def test_committed_stripe_has_every_piece(
     wait_for_leases(cluster)
     paths = {node: disks[node][0] for node in NODES if node != SLOW_NODE}
     for path in paths.values():
-        shutil.copytree(path, path.with_suffix(".snapshot"), copy_function=os.link)
+        copy_running_disk(path, path.with_suffix(".snapshot"), os.link)
 
     slow_disk.set_delayed(True)
     start_job(cluster)

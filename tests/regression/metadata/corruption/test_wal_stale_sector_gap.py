@@ -5,6 +5,7 @@ The log is appended to, so the sector's earlier version has zeros from a record 
 
 import struct
 from collections.abc import Callable
+from pathlib import Path
 
 from support.archival import BUCKET
 from support.cluster import Cluster
@@ -41,19 +42,26 @@ def test_acknowledged_objects_are_found(start_cluster: Callable[..., Cluster]) -
     cluster = start_cluster()
     client = RawS3Client(cluster)
     voter = min(set(VOTERS) - {wait_for_writer(cluster)})
-    log_path = max(get_database_directory(cluster, voter).glob("*.log"))
     keys: list[str] = []
+
+    def get_log_path() -> Path:
+        """Each flush starts a new log, and deletes the previous one."""
+        return max(get_database_directory(cluster, voter).glob("*.log"))
 
     def write_objects() -> int | None:
         for _ in range(100):
             keys.append(f"object-{len(keys)}-" + "x" * (len(keys) % 7))
             client.send_checked("PUT", f"/{BUCKET}/{keys[-1]}")
-        return find_record(log_path.read_bytes())
+        if find_record(get_log_path().read_bytes()) is None:
+            return None
+        cluster.stop(voter)
+        if (offset := find_record(get_log_path().read_bytes())) is None:
+            cluster.start(voter)
+        return offset
 
     while (offset := write_objects()) is None:
         assert len(keys) < MAX_OBJECT_COUNT, "no log block ends with a whole record"
-    cluster.stop(voter)
-    with open(log_path, "r+b") as log:
+    with open(get_log_path(), "r+b") as log:
         nearby_bytes = log.read()[offset - LOG_BLOCK_BYTES : offset + LOG_BLOCK_BYTES]
         log.seek(offset)
         log.write(bytes(SECTOR_BYTES - offset % SECTOR_BYTES))

@@ -22,16 +22,19 @@ def test_block_is_rewritten(
     body = random.randbytes(3 * MIB)
     put = StreamingPut(client, f"/{BUCKET}/video", body)
     put.send_bytes(len(body) - 1000)
-    wait_until(lambda: len(list_copy_files(cluster)) == 3, "the copies exist")
-    old_paths = set(list_copy_files(cluster))
+    old_paths = wait_until(
+        lambda: paths if len(paths := list_copy_files(cluster)) == 3 else None, "the copies exist"
+    )
     holders = [path.relative_to(cluster.directory).parts[0] for path in old_paths]
 
     cluster.run("maintenance", "start", *holders, "--for", "1h")
     if are_holders_stopped:
 
         def count_moved_bytes() -> int:
-            paths = set(list_copy_files(cluster)) - old_paths
-            return sum(path.stat().st_size for path in paths)
+            try:
+                return sum(path.stat().st_size for path in list_copy_files(cluster) - old_paths)
+            except FileNotFoundError:
+                return 0
 
         wait_until(lambda: count_moved_bytes() >= 3 * MIB, "the block is rewritten", 60)
         time.sleep(3)  # Its last appends.

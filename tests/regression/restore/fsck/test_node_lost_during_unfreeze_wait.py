@@ -43,7 +43,8 @@ def test_objects_survive_node_loss_during_unfreeze(start_cluster: Callable[..., 
     with subprocess.Popen(
         command, env=cluster.get_environment(), stderr=subprocess.PIPE, text=True
     ) as fsck:
-        assert fsck.stderr and fsck.stderr.readline().startswith("Waiting for repair")
+        # Lines of progress can come first.
+        assert fsck.stderr and any(line.startswith("Waiting for repair") for line in fsck.stderr)
         lost_node = find_sole_holder(cluster)
         cluster.stop(lost_node)
         fsck.communicate()

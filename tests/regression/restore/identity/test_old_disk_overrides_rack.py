@@ -8,6 +8,7 @@ import pytest
 from support.archival import upload_blocks
 from support.backups import create_backup, restore_backup, wait_until_unfrozen
 from support.cluster import Cluster
+from support.disks import copy_running_disk
 from support.processes import try_start
 from support.topology_file import edit_topology
 
@@ -29,7 +30,7 @@ def test_node_starts_in_recorded_rack(
     restore_current_state(cluster, "first")
     cluster.start()
     wait_until_unfrozen(cluster)
-    shutil.copytree(disk, snapshot)
+    copy_running_disk(disk, snapshot)
 
     restore_current_state(cluster, "second")
     cluster.start()

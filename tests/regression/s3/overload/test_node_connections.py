@@ -1,5 +1,6 @@
 """Each thread of a gateway connected to every node: 5.8 million connections in a large cluster."""
 
+import contextlib
 from pathlib import Path
 
 from support.cluster import Cluster, wait_until
@@ -13,7 +14,10 @@ MAX_READ_CONNECTION_COUNT = 128
 def list_connected_node_ports(cluster: Cluster) -> list[int]:
     """Returns the port of a node once for each connection that the gateway has to it."""
     process = Path(f"/proc/{cluster.get_process('gateway0')['pid']}")
-    sockets = {path.resolve().name for path in (process / "fd").iterdir()}
+    sockets = set()
+    for path in (process / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add(path.readlink().name)
     rows = [line.split() for line in (process / "net/tcp").read_text().splitlines()[1:]]
     ports = {row[9]: int(row[2].split(":")[1], 16) for row in rows}
     node_ports = {node["port"] for node in cluster.list_processes("node")}

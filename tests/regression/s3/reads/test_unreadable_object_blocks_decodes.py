@@ -1,5 +1,6 @@
 """GETs of an object with five unavailable pieces leave decode memory to other objects."""
 
+import itertools
 import os
 import threading
 import time
@@ -10,10 +11,22 @@ from support.archival import BUCKET
 from support.cluster import Cluster
 from support.raw_s3 import RawS3Client
 from support.s3 import MIB
-from support.storage import list_blocks, list_stripes, wait_until_settled
+from support.storage import Record, list_stripes, wait_until_settled
 
 CLIENT_COUNT = 256
 READ_COUNT = 6
+
+
+def choose_lost_pieces(stripes: list[Record]) -> tuple[set[str], str, str]:
+    """Returns five nodes, a key that is unreadable without them, and one that needs a decode."""
+    for stripe, other_stripe in itertools.permutations(stripes, 2):
+        other_nodes = {piece["node"] for piece in other_stripe["pieces"]}
+        for lost_pieces in itertools.combinations(stripe["pieces"][:10], 5):
+            nodes = {piece["node"] for piece in lost_pieces}
+            for piece in other_stripe["pieces"][:10]:
+                if piece["node"] in nodes and not nodes <= other_nodes:
+                    return nodes, lost_pieces[0]["key"], piece["key"]
+    raise AssertionError(f"no five nodes separate two of {stripes=}")
 
 
 def test_decodable_object_is_read(start_cluster: Callable[..., Cluster]) -> None:
@@ -26,18 +39,7 @@ def test_decodable_object_is_read(start_cluster: Callable[..., Cluster]) -> None
         s3.put_object(Bucket=BUCKET, Key=key, Body=body)
     cluster.run("archive", "run", "--older-than", "0s")
     wait_until_settled(cluster)
-    holders = {
-        stripe["id"]: [piece["node"] for piece in stripe["pieces"]]
-        for stripe in list_stripes(cluster)
-    }
-    stopped_nodes = set(next(iter(holders.values()))[:5])
-    missing_counts = {
-        block["key"]: len(stopped_nodes & set(holders[block["stripe"]]))
-        for block in list_blocks(cluster)
-        if block.get("key") and block["stripe"] and block["copies"][0]["node"] in stopped_nodes
-    }
-    decodable_key, *_, unreadable_key = sorted(missing_counts, key=missing_counts.__getitem__)
-    assert missing_counts[decodable_key] <= 4
+    stopped_nodes, unreadable_key, decodable_key = choose_lost_pieces(list_stripes(cluster))
     # Without archivers, nothing is repaired.
     cluster.stop("archiver0", "archiver1", *stopped_nodes)
     client = RawS3Client(cluster)

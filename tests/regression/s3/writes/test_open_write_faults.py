@@ -8,6 +8,7 @@ from pathlib import Path
 
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
+from support.disks import has_min_size
 from support.objects import verify_objects
 from support.raw_s3 import RawS3Client
 from support.s3 import KIB, MIB
@@ -51,7 +52,7 @@ def test_commit_waits_for_paused_holders(start_cluster: Callable[..., Cluster]) 
 
     def list_holders() -> set[str]:
         paths = list_piece_files(cluster)
-        return {path.parents[2].name for path in paths if path.stat().st_size >= MIB}
+        return {path.parents[2].name for path in paths if has_min_size(path, MIB)}
 
     wait_until(lambda: len(list_holders()) >= 3, "the first block's replicas")
     time.sleep(1)  # For the nodes' responses to reach the gateway.

@@ -11,6 +11,7 @@ import pytest
 
 from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
+from support.disks import has_min_size
 from support.objects import verify_objects
 from support.raw_s3 import RawS3Client
 from support.s3 import MIB
@@ -25,7 +26,7 @@ BODY = os.urandom(2 * MIB + 100)
 def list_holders(cluster: Cluster) -> list[str]:
     """Returns the node of each file that has a whole block."""
     paths = list_piece_files(cluster)
-    return [path.parents[2].name for path in paths if path.stat().st_size >= MIB]
+    return [path.parents[2].name for path in paths if has_min_size(path, MIB)]
 
 
 def start_put(cluster: Cluster, body: bytes) -> StreamingPut:

@@ -11,14 +11,20 @@ from pathlib import Path
 
 from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
-from support.disks import count_degraded_blocks, get_disk_paths, get_disk_state, wait_for_disk_state
+from support.disks import (
+    count_degraded_blocks,
+    get_disk_paths,
+    get_disk_state,
+    list_disk_files,
+    wait_for_disk_state,
+)
 from support.monitoring import get_status_line, wait_for_leases
 from support.polling import poll_until
 from support.processes import run_with_timeout
 from support.raw_s3 import RawS3Client
 from support.readability import list_unreadable_keys
 from support.s3 import MIB
-from support.storage import list_blocks
+from support.storage import list_blocks, list_piece_files
 from support.streaming_put import StreamingPut
 
 NODES = ("r0n0", "r1n0")  # Of four, so every block has a replica on one of them.
@@ -36,7 +42,11 @@ def test_removing_drained_disks_loses_no_replica(
     put.send_bytes(6 * MIB + 1000)
 
     with put.send_in_background():
-        wait_until(lambda: len(list(tmp_path.glob("**/pieces/*/*"))) >= 3 * 24, "four new blocks")
+        old_paths = [paths[0] for paths in disks.values()]
+        wait_until(
+            lambda: len(list_piece_files(cluster) + list_disk_files(*old_paths)) >= 3 * 24,
+            "four new blocks",
+        )
         for node, (old_path, new_path) in disks.items():
             new_path.mkdir()
             cluster.run("disk", "add", node, new_path)

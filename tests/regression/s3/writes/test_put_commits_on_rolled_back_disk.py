@@ -1,7 +1,6 @@
 """A PUT does not count replicas whose files a disk lost in a rollback under a running node."""
 
 import random
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -9,6 +8,7 @@ from support.archival import BUCKET, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.disks import (
     NO_SCRUB_SETTINGS,
+    copy_running_disk,
     count_degraded_blocks,
     list_disk_files,
     unplug_disk,
@@ -31,7 +31,7 @@ def test_put_during_disk_rollback_survives_two_node_losses(
     path = tmp_path / "disk"
     cluster = start_cluster(node_disks={NODE: [path]}, settings=NO_SCRUB_SETTINGS)
     upload_blocks(cluster, [100_000] * 20)
-    snapshot_path = shutil.copytree(path, path.with_suffix(".snapshot"))
+    snapshot_path = copy_running_disk(path, path.with_suffix(".snapshot"))
     body = random.Random(1).randbytes(24 * MIB)
     put = StreamingPut(RawS3Client(cluster), f"/{BUCKET}/video", body)
     put.send_bytes(10 * MIB)

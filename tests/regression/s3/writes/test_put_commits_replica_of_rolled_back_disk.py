@@ -5,7 +5,6 @@ the first block was half written.
 """
 
 import random
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,6 +12,7 @@ from support.archival import BUCKET
 from support.cluster import Cluster, wait_until
 from support.disks import (
     NO_SCRUB_SETTINGS,
+    copy_running_disk,
     count_degraded_blocks,
     get_disk_paths,
     list_disk_files,
@@ -51,7 +51,7 @@ def test_every_block_has_three_whole_replicas(
     wait_for_replicas(BLOCK_BYTES // 2 + 1)
     path = list_disk_files(*nodes_by_path)[0].parents[2]
     node = nodes_by_path[path]
-    snapshot_path = shutil.copytree(path, path.with_suffix(".snapshot"))
+    snapshot_path = copy_running_disk(path, path.with_suffix(".snapshot"))
     put.send_bytes(BLOCK_BYTES // 2)
     wait_for_replicas(BLOCK_BYTES + 1)
     wait_until_idle(path)
