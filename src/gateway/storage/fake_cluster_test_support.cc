@@ -15,6 +15,8 @@ FakeCluster::FakeCluster(GatewayOptions options, MetaHandler handle_meta) {
         proto::MetaResponse response;
         response.set_protocol_version(kProtocolVersion);
         response.set_cluster_unix_ms(GetUnixMilliseconds());
+        // MetaClient probes a member after any late answer, which a stall of the test causes.
+        if (request.method() == proto::GetLeaseRequest::descriptor()->name()) co_return response;
         response.set_body(request.method() == proto::GetClusterViewRequest::descriptor()->name()
                               ? view_.SerializeAsString()
                               : handle_meta(request));
