@@ -1,8 +1,8 @@
-// Sends the S3 requests of its standard input, each at its due time, and compares every byte that
-// it reads. stripeline_lab/compiled_client.py writes the input and reads the output.
+// Sends the S3 requests of its standard input, and compares every byte that it reads.
+// stripeline_lab/compiled_client.py writes the input and reads the output.
 //
-//   input line:  METHOD PATH TAG OFFSET LENGTH DUE_UNIX_S    (0: when a connection is free)
-//   output line: INDEX DUE_UNIX_S START_UNIX_S END_UNIX_S ok|failed|wrong [CAUSE]
+//   input line:  METHOD PATH TAG OFFSET LENGTH
+//   output line: INDEX LATENCY_MS ok|failed|wrong [CAUSE]
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
@@ -27,7 +27,6 @@ struct Request {
   uint64_t tag = 0;
   uint64_t offset = 0;
   uint64_t length = 0;
-  double due_unix_s = 0;
 };
 
 // Generates the values of stripeline_lab/dataset.py.
@@ -49,15 +48,13 @@ class ContentGenerator {
   std::vector<uint64_t> words_;
 };
 
-double GetUnixSeconds() { return absl::ToDoubleSeconds(absl::Now() - absl::UnixEpoch()); }
-
 std::optional<Request> ReadRequest() {
   static std::mutex mutex;
   static uint64_t next_index = 0;
   const std::scoped_lock lock(mutex);
   Request request{.index = next_index++};
   if (std::cin >> request.method >> request.path >> request.tag >> request.offset >>
-      request.length >> request.due_unix_s) {
+      request.length) {
     return request;
   }
   return std::nullopt;
@@ -100,8 +97,7 @@ void RunConnection(const Address& address, const Credentials& credentials) {
   std::optional<S3Connection> connection;
   ContentGenerator content;
   while (const std::optional<Request> request = ReadRequest()) {
-    absl::SleepFor(absl::Seconds(request->due_unix_s - GetUnixSeconds()));
-    const double start_unix_s = GetUnixSeconds();
+    const absl::Time start_time = absl::Now();
     std::string outcome;
     try {
       if (!connection) connection.emplace(address, credentials);
@@ -112,9 +108,8 @@ void RunConnection(const Address& address, const Credentials& credentials) {
       outcome = absl::StrCat(absl::StrContains(error.what(), "status=404") ? "wrong " : "failed ",
                              absl::StrReplaceAll(error.what(), {{"\n", " "}, {"\r", " "}}));
     }
-    WriteResult(absl::StrFormat("%d %.4f %.4f %.4f %s\n", request->index,
-                                request->due_unix_s > 0 ? request->due_unix_s : start_unix_s,
-                                start_unix_s, GetUnixSeconds(), outcome));
+    WriteResult(absl::StrFormat("%d %.1f %s\n", request->index,
+                                absl::ToDoubleMilliseconds(absl::Now() - start_time), outcome));
   }
 }
 

@@ -14,6 +14,7 @@ from .topology import format_disk_name
 
 _COMMAND_TIMEOUT_S = 60
 _REPLACE_TIMEOUT_S = 120
+_LIST_TIMEOUT_S = 180
 
 
 class StripePiece(NamedTuple):
@@ -32,11 +33,18 @@ class Stripe(NamedTuple):
     stripe_id: str
     pieces: tuple[StripePiece, ...]  # In index order: ten data pieces, then four parities.
     is_compacting: bool = False
+    hot_replicas: tuple[StripePiece, ...] = ()  # Further copies of data pieces, kept for reads.
 
 
-def parse_stripe(stripe_id: str, pieces: Iterable[Any], is_compacting: bool) -> Stripe:
+def parse_stripe(**fields: Any) -> Stripe:
     """The inverse of a conversion to JSON."""
-    return Stripe(stripe_id, tuple(StripePiece(*items) for items in pieces), is_compacting)
+    for name in ("pieces", "hot_replicas"):
+        fields[name] = tuple(StripePiece(*items) for items in fields[name])
+    return Stripe(**fields)
+
+
+def _parse_copy(copy: dict[str, Any], length: int) -> StripePiece:
+    return StripePiece(copy.get("node", ""), copy.get("file", "").rpartition("/")[2], length)
 
 
 class ClusterAdmin:
@@ -56,9 +64,16 @@ class ClusterAdmin:
     def build_command(self, *arguments: str) -> list[str]:
         return [str(self._binary), *arguments, "--config", self.description["config"]]
 
-    def build_stop_command(self, host: str, names: Iterable[str]) -> list[str]:
+    def build_cluster_command(self, action: str, host: str, names: Iterable[str]) -> list[str]:
+        """`action` is "up" or "down"."""
         options = ["--dir", str(Path(self.description["config"]).parent), "--host", host]
-        return [str(self._binary), "cluster", "down", *options, "--only", *names]
+        return [str(self._binary), "cluster", action, *options, "--only", *names]
+
+    def read_process_ids(self) -> dict[str, int]:
+        """Returns those of the processes that ran on this machine after the last `cluster up`."""
+        path = Path(self.description["config"]).with_name("cluster.json")
+        processes = read_cluster_file(path)["processes"]
+        return {process["name"]: process["pid"] for process in processes if process["pid"]}
 
     def run_json_command(self, *arguments: str, timeout_s: float = _COMMAND_TIMEOUT_S) -> Any:
         return json.loads(
@@ -70,14 +85,20 @@ class ClusterAdmin:
             Stripe(
                 stripe["id"],
                 tuple(
-                    StripePiece(
-                        piece.get("node", ""), Path(piece.get("file", "")).name, piece["length"]
-                    )
+                    _parse_copy(piece, piece["length"])
                     for piece in sorted(stripe["pieces"], key=lambda piece: int(piece["index"]))
                 ),
                 stripe["compacting"],
+                tuple(
+                    _parse_copy(spare, piece["length"])
+                    for piece in stripe["pieces"]
+                    for spare in piece["spares"]
+                    if spare.get("hot")
+                ),
             )
-            for stripe in self.run_json_command("stripe", "list")["stripes"]
+            for stripe in self.run_json_command("stripe", "list", timeout_s=_LIST_TIMEOUT_S)[
+                "stripes"
+            ]
         ]
 
     def replace_disk(self, node: str, directory: Path) -> None:

@@ -53,9 +53,13 @@ def _read_trailer_length(file: PieceFile) -> int:
     return length if magic == _TRAILER_MAGIC else 0
 
 
+def is_packed(payload_start: bytes) -> bool:
+    return payload_start.startswith(_FRAME_MAGIC)
+
+
 def read_fragments(file: PieceFile, position: int = 0) -> Iterator[Fragment]:
     """Yields the whole frames from `position` on. A block without frames is one fragment."""
-    if file.read(0, len(_FRAME_MAGIC)) != _FRAME_MAGIC:
+    if not is_packed(file.read(0, len(_FRAME_MAGIC))):
         if position == 0 and file.length > 0:
             yield _identify_fragment(file, 0, file.length - _read_trailer_length(file))
         return

@@ -1,5 +1,6 @@
 """The uplink bound: the time that the batch needs with every uplink at its cap."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -18,6 +19,12 @@ _CROSSING_PARITY_COUNT = 3
 class PlacedBlock(NamedTuple):
     size: int
     racks: tuple[str, ...]  # Of each replica.
+
+
+class Outage(NamedTuple):
+    target: str
+    start_s: float
+    end_s: float
 
 
 def find_placed_blocks(
@@ -57,6 +64,20 @@ def compute_locality_bound(blocks: Iterable[PlacedBlock], caps: Mapping[str, flo
         / sum(cap for cap in caps.values() if cap <= limit)
         for limit in weighted_bytes
     )
+
+
+def extend_bound(bound_s: float, caps: Mapping[str, float], outages: Sequence[Outage]) -> float:
+    """Returns when the racks outside `outages` have carried what all `caps` carry in `bound_s`."""
+    remaining_bytes = bound_s * sum(caps.values())
+    limits = {max(limit, 0) for outage in outages for limit in (outage.start_s, outage.end_s)}
+    times = sorted(limits | {0, math.inf})
+    for start_s, end_s in zip(times, times[1:]):
+        down_racks = {item.target for item in outages if item.start_s <= start_s < item.end_s}
+        if rate := sum(cap for rack, cap in caps.items() if rack not in down_racks):
+            if remaining_bytes <= rate * (end_s - start_s):
+                return start_s + remaining_bytes / rate
+            remaining_bytes -= rate * (end_s - start_s)
+    return math.inf
 
 
 def compute_fixed_stripe_bound(

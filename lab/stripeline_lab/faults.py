@@ -4,7 +4,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -35,6 +35,16 @@ class FiredFault:
     start_time: float
     stripes_in_flight: int | None  # As the archiver reported just before; None if it did not.
     end_time: float | None = None  # None for a fault that is not undone.
+
+
+def list_lost_targets(faults: Iterable[FiredFault]) -> list[str]:
+    """Returns the targets that were killed for good."""
+    return [
+        target
+        for fault in faults
+        if fault.kind == "kill" and fault.end_time is None
+        for target in fault.targets
+    ]
 
 
 def plan_faults(scenario: Scenario, hosts: Sequence[Host]) -> list[PlannedFault]:

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from .dataset import Dataset, Value, generate_content
+from .dataset import IDENTIFYING_BYTES, Dataset, Value, generate_content, identify_content
 from .s3 import S3Client
 
 # Values of Operation.tag that are no value's tag; tags are odd and positive.
@@ -37,7 +37,11 @@ def index_values_by_key(dataset: Dataset, history: Iterable[Operation]) -> dict[
 async def read_range(
     client: S3Client, versions: Sequence[Value], byte_range: range | None
 ) -> Operation:
-    """Reads a range of a key, or all of it, and compares each byte with the key's `versions`."""
+    """Reads a range of a key, or all of it, and compares each byte with the key's `versions`.
+
+    Another client may have written the key, so the value that the bytes identify also counts.
+    The check of the whole history rejects one that was never written to the key.
+    """
     key, _, size = versions[0]
     start_time = time.time()
     response = await client.send_request("GET", key, byte_range=byte_range)
@@ -45,12 +49,14 @@ async def read_range(
     tag, error = ABSENT, ""
     expected_range = byte_range or range(size)
     if response.status in (200, 206):
+        identity = identify_content(response.body[:IDENTIFYING_BYTES])
+        candidates = [value.tag for value in versions] + ([identity[0]] if identity else [])
         tag = next(
             (
-                value.tag
-                for value in reversed(versions)
+                candidate
+                for candidate in reversed(candidates)
                 if response.body
-                == generate_content(value.tag, len(expected_range), expected_range.start)
+                == generate_content(candidate, len(expected_range), expected_range.start)
             ),
             WRONG_BYTES,
         )

@@ -34,6 +34,7 @@ class StoredFile(NamedTuple):
     framing: str = ""
     digest: str = ""  # SHA-256 of a payload that may be a parity.
     fingerprint: str = ""  # Of the payload, if the scan was asked for it.
+    manifest: tuple[tuple[str, int], ...] = ()  # A parity's data blocks. Only without `read_all`.
 
     @property
     def node(self) -> str:
@@ -53,6 +54,7 @@ def parse_stored_file(**fields: Any) -> StoredFile:
     """The inverse of a conversion to JSON."""
     for name in ("fragments", "damaged_fragments"):
         fields[name] = tuple(Fragment(*items) for items in fields[name])
+    fields["manifest"] = tuple(map(tuple, fields.get("manifest", ())))
     return StoredFile(**fields)
 
 
@@ -83,7 +85,7 @@ def describe_file(
                 (*frames, *read_fragments(piece, frames[-1].end_position if frames else 0)),
             )
             if not read_all:
-                return stored
+                return stored._replace(manifest=piece.manifest)
             payload = piece.read(0, piece.length)
             if has_fingerprint:
                 stored = stored._replace(fingerprint=compute_fingerprint(payload).hex())

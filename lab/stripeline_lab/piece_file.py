@@ -15,6 +15,8 @@ _HEADER = struct.Struct("<8sI16x16s4x")
 # The file of a parity ends with its manifest and: the manifest's size, block ID, magic.
 _MANIFEST_FOOTER = struct.Struct("<I16s8s")
 _MANIFEST_MAGIC = b"MANIFST1"
+# In that protobuf message, a block has its ID as field 1 and its length as the varint of field 2.
+_MANIFEST_BLOCK = re.compile(rb"\x0a.\x0a\x10(.{16})\x10([\x80-\xff]*[\x00-\x7f])", re.DOTALL)
 _SLOT_BYTES = 12
 _CHUNK_BYTES = 4096
 _FILE_NAME = re.compile("[0-9a-f]{32}")
@@ -55,6 +57,7 @@ class PieceFile:
     def __init__(self, file: BinaryIO) -> None:
         self._descriptor = file.fileno()
         self.block_id, self.length = b"", 0
+        self.manifest: tuple[tuple[str, int], ...] = ()  # A parity's data blocks: ID and length.
         self._start = self._slot_bytes = 0
         size = os.fstat(self._descriptor).st_size
         if size >= _HEADER.size:
@@ -63,7 +66,7 @@ class PieceFile:
                 cell_count, rest = divmod(size - _HEADER.size, _SLOT_BYTES + _CHUNK_BYTES)
                 self.length = cell_count * _CHUNK_BYTES + max(rest - _SLOT_BYTES, 0)
                 self.block_id, self._start, self._slot_bytes = block_id, _HEADER.size, _SLOT_BYTES
-                self._exclude_manifest()
+                self._split_manifest()
                 return
         if size >= _FOOTER_END.size:
             block_id, length, version, magic = self._unpack(_FOOTER_END, size - _FOOTER_END.size)
@@ -88,11 +91,19 @@ class PieceFile:
         inverse = bytes([self.read(position, 1)[0] ^ 0xFF])
         os.pwrite(self._descriptor, inverse, self._get_file_offset(position))
 
-    def _exclude_manifest(self) -> None:
+    def _split_manifest(self) -> None:
         footer = self.read(max(self.length - _MANIFEST_FOOTER.size, 0), _MANIFEST_FOOTER.size)
         size, block_id, magic = _MANIFEST_FOOTER.unpack(footer.ljust(_MANIFEST_FOOTER.size, b"\0"))
         if (block_id, magic) == (self.block_id, _MANIFEST_MAGIC):
-            self.length = max(self.length - _MANIFEST_FOOTER.size - size, 0)
+            length = max(self.length - _MANIFEST_FOOTER.size - size, 0)
+            self.manifest = tuple(
+                (
+                    data_id.hex(),
+                    sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)),
+                )
+                for data_id, varint in _MANIFEST_BLOCK.findall(self.read(length, size))
+            )
+            self.length = length
 
     def _get_file_offset(self, position: int) -> int:
         return self._start + position + (position // _CHUNK_BYTES + 1) * self._slot_bytes

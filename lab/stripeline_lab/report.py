@@ -1,5 +1,6 @@
 """Turns the observations of a run into its report (docs/lab.md)."""
 
+import itertools
 import json
 import math
 from collections import Counter
@@ -12,10 +13,12 @@ import numpy as np
 
 from .admin import Stripe
 from .bound import (
+    Outage,
     PlacedBlock,
     compute_fixed_stripe_bound,
     compute_locality_bound,
     compute_rack_caps,
+    extend_bound,
 )
 from .checks import Violation
 from .checks.cap import check_cap, sum_windows
@@ -28,11 +31,11 @@ from .dataset import Dataset
 from .disk_report import summarize_disks
 from .emulated_disk import Requests
 from .errors import LabError
-from .faults import FiredFault
+from .faults import FiredFault, list_lost_targets
 from .file_events import CREATED, INITIAL, FileLog
 from .history import Operation
 from .job import Job
-from .rebuild import REBUILD_PHASE
+from .rebuild import REBUILD_PHASE, list_target_nodes
 from .resource_bound import compute_resource_bound
 from .scenario import Scenario
 from .time_breakdown import JobTimeline, build_time_breakdown
@@ -45,6 +48,8 @@ _BOTTLENECK_COUNT = 10
 _RECOVERED_FRACTION = 0.9
 _BASELINE_S = 3
 _DETECTION_S = 5
+_FAULT_REACTION_S = 2
+_OUTAGE_KINDS = ("kill", "pause", "partition", "wipe", "rollback")
 _DIP_HORIZON_S = 4  # Longer than a grant's lease, after which a lost archiver shows.
 
 
@@ -66,6 +71,8 @@ class Observations:
     disk_requests: Mapping[str, Requests]
     cpu_samples: Mapping[str, Sequence[CpuSample]]  # By machine.
     rack_machines: Mapping[str, str]
+    unlisted_stripes: Collection[Stripe] = ()  # Known only from the manifests of their parities.
+    clock_tolerance_s: float = 0.0  # Between the clients of `history`.
 
 
 def get_node_racks(scenario: Scenario) -> dict[str, str]:
@@ -81,7 +88,7 @@ def list_link_caps(scenario: Scenario, traffic: Traffic) -> list[float]:
 
 def build_report(run: Observations, other_violations: Sequence[Violation] = ()) -> dict[str, Any]:
     scenario, job, traffic = run.scenario, run.job, run.traffic
-    stripes = resolve_stripes(run.stripes_seen, run.file_log.files)
+    stripes = resolve_stripes([*run.stripes_seen, *run.unlisted_stripes], run.file_log.files)
     archived = Coverage((True, stripe.fragments) for stripe in stripes)
     archived_bytes = archived.count_bytes(run.dataset.cold)
     reclaimed_blocks = _list_reclaimed_blocks(run, stripes)
@@ -92,7 +99,7 @@ def build_report(run: Observations, other_violations: Sequence[Violation] = ()) 
     cap = check_cap(traffic, scenario.archive.link_share, job.share_changes, job.start_time)
     violations = [
         *other_violations,
-        *check_clients(run.dataset, run.history),
+        *check_clients(run.dataset, run.history, run.clock_tolerance_s),
         *cap.violations,
         *run.final_state.violations,
         *check_survival(
@@ -113,6 +120,7 @@ def build_report(run: Observations, other_violations: Sequence[Violation] = ()) 
         "elapsed_s": round(elapsed_s, 3),
         "bound_s": round(bound_s, 3),
         "bound_ratio": _divide(elapsed_s, bound_s),
+        "lost_links_bound_s": round(_extend_bound(run, bound_s), 3),
         "resource_bound_s": _compute_resource_bound(run),
         "command_elapsed_s": round(job.end_time - job.start_time, 3),
         "job_failure": job.failure,
@@ -188,13 +196,21 @@ def _list_data_blocks(run: Observations, stripe: ResolvedStripe) -> list[tuple[s
     return [run.file_log.files[keys[0]].block for keys in stripe.pieces[:DATA_COUNT] if keys]
 
 
-def find_reclaim_times(log: FileLog, stripes: Collection[Stripe]) -> dict[tuple[str, str], float]:
-    """Returns when the unlink of a spare first left each block with at most one file."""
+def find_reclaim_times(
+    log: FileLog, stripes: Collection[Stripe], lost_nodes: Collection[str] = ()
+) -> dict[tuple[str, str], float]:
+    """Returns when the unlink of a spare first left each block with at most one file.
+
+    Hot replicas and the files of `lost_nodes` do not count.
+    """
     file_counts: Counter[tuple[str, str]] = Counter()
     reclaim_times: dict[tuple[str, str], float] = {}
     # If a spare is on a failed disk, it is the one file left when compaction retires the piece.
     kept_files = {piece.key for stripe in stripes for piece in stripe.pieces}
+    hot_files = {replica.key for stripe in stripes for replica in stripe.hot_replicas}
     for event in log.events:
+        if event.node in lost_nodes or event.key in hot_files:
+            continue
         block = log.files[event.key].block
         if event.kind in (INITIAL, CREATED):
             file_counts[block] += 1
@@ -209,7 +225,8 @@ def _list_reclaimed_blocks(
     run: Observations, stripes: Sequence[ResolvedStripe]
 ) -> list[tuple[float, int]]:
     """Returns when each block was down to one file (else the job's end), and its size."""
-    reclaim_times = find_reclaim_times(run.file_log, run.stripes_seen)
+    lost_nodes = list_target_nodes(run.scenario, list_lost_targets(run.fired_faults))
+    reclaim_times = find_reclaim_times(run.file_log, run.stripes_seen, lost_nodes)
     blocks = {block for stripe in stripes for block in _list_data_blocks(run, stripe)}
     return [
         (reclaim_times.get(block, run.job.end_time), run.loaded_blocks[block].size)
@@ -226,6 +243,18 @@ def _compute_bound(run: Observations, stripes: Sequence[ResolvedStripe]) -> floa
         for blocks in (_list_data_blocks(run, stripe) for stripe in stripes)
     ]
     return compute_fixed_stripe_bound(filter(None, members), caps)
+
+
+def _extend_bound(run: Observations, bound_s: float) -> float:
+    """Returns the bound when the uplink of a rack carries nothing while the rack is down."""
+    start_time = run.job.start_time
+    outages = [
+        Outage(target, fault.start_time - start_time, (fault.end_time or math.inf) - start_time)
+        for fault in run.fired_faults
+        if fault.kind in _OUTAGE_KINDS
+        for target in fault.targets
+    ]
+    return extend_bound(bound_s, compute_rack_caps(run.scenario), outages)
 
 
 def _compute_resource_bound(run: Observations) -> float | None:
@@ -254,6 +283,17 @@ def _list_requests(run: Observations, kind: str, phase: str) -> list[Operation]:
     ]
 
 
+def summarize_outside_faults(
+    operations: Sequence[Operation], faults: Sequence[FiredFault]
+) -> dict[str, Any]:
+    """Omits the requests that were due in the first _FAULT_REACTION_S of any fault."""
+    times = np.array([operation.scheduled_time for operation in operations])
+    is_included = np.ones(len(times), bool)
+    for fault in faults:
+        is_included &= (times < fault.start_time) | (times >= fault.start_time + _FAULT_REACTION_S)
+    return summarize_latency(list(itertools.compress(operations, is_included)))
+
+
 def _summarize_reads(run: Observations) -> dict[str, Any]:
     reads = {phase: _list_requests(run, "get", phase) for phase in _PHASES}
     if rebuild_reads := _list_requests(run, "get", REBUILD_PHASE):
@@ -264,6 +304,10 @@ def _summarize_reads(run: Observations) -> dict[str, Any]:
             continue
         lags = [operation.start_time - operation.scheduled_time for operation in operations]
         details[phase]["client_lag_p99_ms"] = round(float(np.quantile(lags, 0.99)) * 1000, 2)
+        if phase == ARCHIVAL_PHASE and run.fired_faults:
+            details[phase]["outside_faults"] = summarize_outside_faults(
+                operations, run.fired_faults
+            )
         if bursts := run.scenario.reads.bursts:
             start_time = min(operation.scheduled_time for operation in operations)
             details[phase]["in_bursts"] = summarize_latency(
@@ -286,8 +330,9 @@ def _describe_fault(run: Observations, fault: FiredFault) -> dict[str, Any]:
         return summarize_latency(
             [
                 operation
-                for operation in _list_requests(run, kind, ARCHIVAL_PHASE)
+                for operation in run.history
                 if start_time <= operation.scheduled_time < end_time
+                and (operation.kind, operation.phase) == (kind, ARCHIVAL_PHASE)
             ]
         )
 

@@ -21,7 +21,14 @@ from .cpu_usage import SAMPLE_INTERVAL_S, take_cpu_sample
 from .dataset import create_dataset
 from .disks import Disks, choose_storage
 from .errors import LabError
-from .faults import FaultInjector, Testbed, list_disks_to_emulate, list_possible_disks, plan_faults
+from .faults import (
+    FaultInjector,
+    Testbed,
+    list_disks_to_emulate,
+    list_lost_targets,
+    list_possible_disks,
+    plan_faults,
+)
 from .file_events import FileLog, serve_file_events
 from .history import Operation
 from .inventory import InventoryScanner
@@ -316,8 +323,7 @@ class LabRun:
         losses = [
             (fault.start_time, target)
             for fault in injector.fired_faults
-            if fault.kind == "kill" and fault.end_time is None
-            for target in fault.targets
+            for target in list_lost_targets([fault])
             if list_target_nodes(self._scenario, [target])
         ]
         if target := self._options.lost_target:

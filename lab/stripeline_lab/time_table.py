@@ -13,11 +13,17 @@ def format_time_table(report: Mapping[str, Any]) -> str:
         for phase, reads in report.get("separate_gateway_reads", {}).items()
     }
     for phase, reads in (report["reads"] | separate_reads).items():
-        if reads["count"]:
-            latency = f"{reads['p50_ms']:.1f} / {reads['p99_ms']:.1f}"
-            rows.append((f"Reads {phase}, p50 / p99 in ms", f"{latency}; {reads['errors']} failed"))
+        rows += _list_read_rows(phase, reads)
+        if "outside_faults" in reads:
+            rows += _list_read_rows(f"{phase}, from 2 s after each fault", reads["outside_faults"])
     rows.append(("Promise violations", str(dict(report["violation_counts"]) or "none")))
     return "\n".join(f"| {name} | {value} |" for name, value in rows)
+
+
+def _list_read_rows(name: str, reads: Mapping[str, Any]) -> Iterator[tuple[str, str]]:
+    if reads["count"]:
+        latency = f"{reads['p50_ms']:.1f} / {reads['p99_ms']:.1f}"
+        yield f"Reads {name}, p50 / p99 in ms", f"{latency}; {reads['errors']} failed"
 
 
 def _list_result_rows(report: Mapping[str, Any]) -> Iterator[tuple[str, str]]:
@@ -26,6 +32,11 @@ def _list_result_rows(report: Mapping[str, Any]) -> Iterator[tuple[str, str]]:
     yield "Time / uplink bound", (
         f"{report['elapsed_s']:.1f} s / {report['bound_s']:.1f} s = {report['bound_ratio']:.2f}"
     )
+    if (lost_links_bound_s := report["lost_links_bound_s"]) > report["bound_s"]:
+        yield "Time / bound with lost links", (
+            f"{report['elapsed_s']:.1f} s / {lost_links_bound_s:.1f} s = "
+            f"{report['elapsed_s'] / lost_links_bound_s:.2f}"
+        )
     if rate := breakdown["middle_rate_bytes_s"]:
         yield "Rate from 10% to 90% of the bytes", (
             f"{rate / 1e9:.3f} GB/s, {breakdown['middle_rate_ratio']:.2f} of the bound's"

@@ -1,5 +1,6 @@
 """The hosts and links of a lab cluster, and the topology file that describes them."""
 
+import itertools
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
@@ -29,6 +30,7 @@ class Host(NamedTuple):
     address: str
     rack: Rack | None  # None for a host on the core.
     port_offset: int = 0  # From the role's port, where processes of one role share a machine.
+    meta_group: int = 0
 
     def list_disks(self) -> list[str]:
         return [
@@ -82,7 +84,9 @@ def list_hosts(scenario: Scenario) -> list[Host]:
     return hosts
 
 
-def assign_machines(scenario: Scenario, addresses: Mapping[str, Sequence[str]]) -> list[Host]:
+def assign_machines(
+    scenario: Scenario, addresses: Mapping[str, Sequence[str]], meta_group_count: int
+) -> list[Host]:
     """`addresses` has each role's machines. Nodes need one machine each, or one for each rack."""
     nodes = [(name, rack) for rack in scenario.racks for name in rack.node_names]
     node_addresses = addresses["node"]
@@ -97,9 +101,11 @@ def assign_machines(scenario: Scenario, addresses: Mapping[str, Sequence[str]]) 
         Host(name, "node", address, rack) for (name, rack), address in zip(nodes, node_addresses)
     ]
     hosts += [
-        Host(f"{role}{index}", role, address, None)
+        Host(f"{role}{index}", role, address, None, meta_group=group)
         for role in _CORE_HOST_COUNTS
-        for index, address in enumerate(addresses[role])
+        for index, (group, address) in enumerate(
+            itertools.product(range(meta_group_count if role == "meta" else 1), addresses[role])
+        )
     ]
     used_port_counts: Counter[tuple[str, str]] = Counter()
     for index, host in enumerate(hosts):
@@ -152,8 +158,6 @@ def format_topology(
         },
         # The lab's networks are private, and its clients speak plain HTTP.
         "gateway": {"plain_http": True},
-        # The checker expects one file for each piece, and would report a hot replica as an orphan.
-        "maintenance": {"hot_replica_budget": 0},
         "racks": [
             {
                 "name": rack.name,
@@ -173,6 +177,7 @@ def format_topology(
             "name": host.name,
             "host": host.address,
             "port": ROLE_PORTS[host.role] + host.port_offset,
+            "group": host.meta_group or None,
         }
         if len(directories) > 1:
             entry["disks"] = directories

@@ -113,8 +113,11 @@ def wait_until_quiet(
     return scan.state
 
 
-def check_clients(dataset: Dataset, history: Sequence[Operation]) -> list[Violation]:
-    violations = check_history(history, {value.key: value.tag for value in dataset.list_values()})
+def check_clients(
+    dataset: Dataset, history: Sequence[Operation], clock_tolerance_s: float = 0.0
+) -> list[Violation]:
+    initial_tags = {value.key: value.tag for value in dataset.list_values()}
+    violations = check_history(history, initial_tags, clock_tolerance_s)
     return violations + [
         Violation("unreadable", f"key={operation.key} {operation.error}")
         for operation in history

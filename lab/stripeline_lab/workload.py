@@ -26,7 +26,7 @@ from .scenario import Burst, Reads, Scenario
 
 ARCHIVAL_PHASE = "during"
 WARM_UP_PHASE = "warm-up"
-_PROBE_PHASE = "probe"
+PROBE_PHASE = "probe"
 _PROBE_BYTES = 4096
 
 
@@ -36,6 +36,13 @@ class Phase(NamedTuple):
     name: str
     min_duration_s: float = 0.0
     min_read_count: int = 0
+
+
+class Share(NamedTuple):
+    """One of `client_count` clients that divide a scenario's rates evenly."""
+
+    client_index: int = 0
+    client_count: int = 1
 
 
 def get_burst_factor(bursts: Sequence[Burst], offset_s: float) -> float:
@@ -82,12 +89,14 @@ class Workload:
         dataset: Dataset,
         access: S3Access,
         earlier_history: Sequence[Operation] = (),
+        share: Share = Share(),
     ) -> None:
+        self._share = share
         self._scenario = scenario
         self._dataset = dataset
         self._client = S3Client(access)
         self._versions = index_values_by_key(dataset, earlier_history)
-        self._stream_name = str(len(earlier_history))
+        self._stream_name = str(self._make_unique(len(earlier_history)))
         self._sampler = ReadSampler(scenario, dataset)
         self._history: list[Operation] = []
         self._requests: set[asyncio.Task[None]] = set()
@@ -128,6 +137,10 @@ class Workload:
         self._client.close()
         return self._history
 
+    def _make_unique(self, number: int) -> int:
+        """Maps `number` to one that no other client gets."""
+        return number * self._share.client_count + self._share.client_index
+
     def _stop_arrivals(self) -> None:
         while self._arrival_tasks:
             self._arrival_tasks.pop().cancel()
@@ -142,6 +155,8 @@ class Workload:
         generator = create_random(
             self._scenario.seed, f"{name}/{self._phase_name}/{self._stream_name}"
         )
+
+        rate_per_s /= self._share.client_count
 
         async def generate_arrivals() -> None:
             offset_s = 0.0
@@ -175,16 +190,18 @@ class Workload:
         """Reads a key just after its write returned, when a stale read is most likely."""
         versions = self._versions[key]
         request = read_range(self._client, versions, range(min(_PROBE_BYTES, versions[0].size)))
-        self._start_request(request, time.time(), _PROBE_PHASE)
+        self._start_request(request, time.time(), PROBE_PHASE)
 
     def _issue_version(self, key: str, size: int, due_time: float) -> None:
         versions = self._versions.setdefault(key, [])
-        versions.append(create_value(self._scenario.seed, key, len(versions), size))
+        versions.append(
+            create_value(self._scenario.seed, key, self._make_unique(len(versions)), size)
+        )
         self._start_request(write_value(self._client, versions[-1]), due_time, self._phase_name)
 
     def _issue_put(self, generator: random.Random, due_time: float) -> None:
         self._issue_version(
-            f"{HOT_BUCKET}/new-{len(self._versions):08}",
+            f"{HOT_BUCKET}/new-{self._make_unique(len(self._versions)):08}",
             draw_size(generator, self._scenario.data.object_sizes),
             due_time,
         )

@@ -30,6 +30,7 @@ json DescribePiece(const ClusterViewWatcher& cluster, const proto::BlockRecord& 
     json described =
         DescribeCopy(cluster, copy.node_id(), copy.disk_index(), copy.copy_id(), copy.state());
     if (copy.state() == proto::COPY_SPARE) {
+      described["hot"] = copy.is_hot();
       piece["spares"].push_back(std::move(described));
     } else if (copy.state() == proto::COPY_LIVE || !piece.contains("copy")) {
       piece["copy"] = described["id"];

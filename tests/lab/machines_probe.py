@@ -60,8 +60,10 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
             arguments = [f"--dir={cluster}", f"--host={host.address}", "--timeout=0s"]
             run_command([product, "cluster", "up", *arguments])
 
+    start_option = f"--start-time={time.time()}"
+
     def record_step(step: str, host: Host, *options: str) -> None:
-        recorders = start_step("record", hosts)
+        recorders = start_step("record", hosts, start_option)
         while not all((output_directory / item.name / "machine.json").exists() for item in hosts):
             assert all(recorder.poll() is None for recorder in recorders)
             time.sleep(0.1)
@@ -72,7 +74,7 @@ def main(binary_directory: Path, scenario_path: Path, directory: Path) -> None:
         wait_for_success(recorders)
 
     wait_for_success(start_step("load", hosts))
-    record_step("archive", hosts[0])
+    record_step("archive", hosts[0], start_option)
     wait_for_success(start_step("inspect", hosts))
     output_directory = directory / "rebuild"
     record_step("lose", hosts[2], "--target=r1n0")

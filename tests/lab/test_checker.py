@@ -98,6 +98,25 @@ def test_remaining_spare_is_an_orphan(archival: ScriptedArchival) -> None:
     assert archival.run_checks() == {"orphan"}
 
 
+def test_two_listed_hot_replicas_pass_and_a_third_or_a_wrong_one_is_caught(
+    archival: ScriptedArchival,
+) -> None:
+    archival.commit_stripe()
+    hot_replicas = tuple(archival.replicas[0][1:])
+    del archival.replicas[0][1:]
+    archival.delete_spares()
+    assert archival.run_checks() == {"orphan"}
+    archival.stripes[0] = archival.stripes[0]._replace(hot_replicas=hot_replicas)
+    assert archival.run_checks() == set()
+    third_replica = hot_replicas[0]._replace(node="r6n5")
+    third_path = archival.directories["r6n5"] / "pieces" / third_replica.file_name
+    third_path.write_bytes(archival.paths[hot_replicas[0]].read_bytes())
+    archival.stripes[0] = archival.stripes[0]._replace(hot_replicas=(*hot_replicas, third_replica))
+    assert archival.run_checks() == {"orphan"}
+    assert corrupt_piece_file(archival.paths[hot_replicas[1]], random.Random(1))
+    assert archival.run_checks() == {"orphan", "stored-bytes"}
+
+
 def test_extra_replica_in_a_compacting_stripe_is_an_unfinished_compaction(
     archival: ScriptedArchival,
 ) -> None:

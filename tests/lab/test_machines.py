@@ -1,6 +1,7 @@
 """The main job on one machine for each rack, and the checks of its joined files."""
 
 import json
+import math
 import random
 import shutil
 from pathlib import Path
@@ -10,18 +11,23 @@ import numpy as np
 import pytest
 
 from stripeline_lab.admin import parse_stripe
+from stripeline_lab.bound import Outage, extend_bound
+from stripeline_lab.checks.final_state import FinalStateChecker
 from stripeline_lab.checks.fingerprint import compute_fingerprint
 from stripeline_lab.checks.reed_solomon import encode_parities
 from stripeline_lab.compiled_client import FAILED, OK, WRONG, CompiledClient, Request
 from stripeline_lab.dataset import Value
 from stripeline_lab.file_events import DELETED, FileEvent
-from stripeline_lab.inventory import parse_stored_file
+from stripeline_lab.inventory import InventoryScanner, parse_stored_file
+from stripeline_lab.machines.machine import INVENTORY_FILE, STRIPES_FILE
+from stripeline_lab.machines.scans import check_scans, list_unlisted_stripes
 from stripeline_lab.records import read_records, write_records
 from stripeline_lab.s3 import S3Access
 from stripeline_lab.sandbox import run_in_sandbox
 from stripeline_lab.traffic import ARCHIVAL
 from support.cluster import BINARY_DIRECTORY, Cluster
 from support.lab import run_lab
+from support.scripted_archival import RACKS, ScriptedArchival
 
 SCENARIO = """
 [[racks]]
@@ -40,6 +46,12 @@ max_block_size = "256KiB"
 mbit_s = 10
 sizes = [["1KiB..16KiB", 1.0]]
 cold_fraction = 0.5
+
+[[faults]]
+at_s = 0
+kind = "pause"
+target = "rack:r4"
+duration_s = 0.2
 """
 
 
@@ -69,6 +81,9 @@ def test_report_passes_a_correct_run_and_catches_changed_files(tmp_path: Path) -
     assert 0 < separate_count < report["reads"]["during"]["count"]
     assert report["final_read_count"] > report["cold_object_count"]
     assert report["crossings_per_stripe"] > 1 and 0 < report["cap_peak_ratio"] <= 1
+    assert [(item["kind"], item["targets"]) for item in report["faults_fired"]] == [
+        ("pause", ["r4"])
+    ]
     phases = report["time_breakdown"]["phases"]
     assert phases["last_spare_deleted"]["last_s"] == pytest.approx(report["elapsed_s"], abs=0.01)
 
@@ -78,9 +93,19 @@ def test_report_passes_a_correct_run_and_catches_changed_files(tmp_path: Path) -
     rebuild = json.loads((tmp_path / "rebuild.json").read_text())
     assert rebuild["rebuild"]["piece_bytes"] > 0 and 1 < rebuild["repair_crossings_per_byte"] < 10
 
-    stripes = read_records(tmp_path / "machine0/stripes.jsonl.gz", parse_stripe)
+    stripes = read_records(tmp_path / "machine0/scan0/stripes.jsonl.gz", parse_stripe)
     parity = stripes[0].pieces[-1]
-    for path in tmp_path.glob("machine*/inventory.jsonl.gz"):
+    seen_files = {
+        file.key: file
+        for path in tmp_path.glob("machine*/seen_files.jsonl.gz")
+        for file in read_records(path, parse_stored_file)
+    }
+    unlisted_contents = [
+        [(seen_files[piece.key].block, piece.length) for piece in stripe.pieces[:10]]
+        for stripe in (stripes[0], *list_unlisted_stripes(stripes[1:], seen_files))
+    ]
+    assert unlisted_contents[0] in unlisted_contents[1:]
+    for path in tmp_path.glob("machine*/scan0/inventory.jsonl.gz"):
         files = read_records(path, parse_stored_file)
         write_records(
             path,
@@ -102,6 +127,33 @@ def test_report_passes_a_correct_run_and_catches_changed_files(tmp_path: Path) -
     assert counts["parity"] == counts["cap"] == 1
 
 
+def test_bound_grows_by_the_capacity_that_outages_take() -> None:
+    caps = {"r0": 3.0, "r1": 1.0}
+    assert extend_bound(10, caps, [Outage("r0n0", 0, math.inf), Outage("r1", 10, 20)]) == 10
+    assert extend_bound(10, caps, [Outage("r0", 1, 5), Outage("r0", 3, 5)]) == 13
+    assert extend_bound(10, caps, [Outage("r0", 5, math.inf)]) == 25
+
+
+def test_only_a_surplus_file_of_every_scan_is_a_violation(tmp_path: Path) -> None:
+    archival = ScriptedArchival(tmp_path / "disks", is_packed=False)
+    archival.commit_stripe()
+    archival.delete_spares()
+    values = {value.tag: value for value in archival.values}
+    checker = FinalStateChecker(values, set(values), RACKS, 4)
+    leak = archival.write_block(b"leaked" * 10, ["r0n0"])
+    for index in range(2):
+        in_transit = archival.write_block(b"moving" * 10, ["r1n0"])
+        (directory := tmp_path / f"scan{index}").mkdir()
+        write_records(directory / STRIPES_FILE, archival.stripes)
+        write_records(
+            directory / INVENTORY_FILE, InventoryScanner(archival.directories).scan_disks()
+        )
+        archival.delete_pieces(in_transit)
+    result = check_scans(checker, [tmp_path], [tmp_path])
+    assert [leak[0].file_name in item.detail for item in result.state.violations] == [True]
+    assert result.transient_count == 2
+
+
 def test_compiled_client_tells_right_wrong_and_failed_reads_apart(cluster: Cluster) -> None:
     description = json.loads((cluster.directory / "cluster.json").read_text())
     access = S3Access(
@@ -119,7 +171,7 @@ def test_compiled_client_tells_right_wrong_and_failed_reads_apart(cluster: Clust
         Request("GET", value._replace(key="bucket/absent"), range(16)): WRONG,
         Request("GET", value, range(700_000, 700_002)): FAILED,
     }
-    results = client.run_requests(requests, connection_count=1)
+    results = client.run_requests(list(requests), connection_count=1)
     assert [result.outcome for result in results] == list(requests.values())
 
 

@@ -17,6 +17,7 @@ from .survival import REPLICA_COUNT
 
 # A stripe's data files, each with its committed length.
 _Members = tuple[tuple[StoredFile, int], ...]
+_MAX_HOT_REPLICAS = REPLICA_COUNT - 1
 
 
 @dataclass
@@ -27,7 +28,7 @@ class FinalState:
     # Of the values in the stripes, and of those among them that a key still holds.
     archived_bytes: int = 0
     live_archived_bytes: int = 0
-    # Of the stripes' pieces and any other copies of their blocks.
+    # Of the stripes' pieces and any other copies of their blocks, except hot replicas.
     archived_allocated_bytes: int = 0
     # Files that a fault corrupted or whose disk is down for good, and that are not yet replaced.
     unrepaired_files: list[FileKey] = field(default_factory=list)
@@ -87,6 +88,8 @@ class FinalStateChecker:
     def check_disks(self, stripes: Sequence[Stripe], files: Sequence[StoredFile]) -> FinalState:
         state = FinalState()
         files_by_key = {file.key: file for file in files}
+        hot_keys = self._check_hot_replicas(stripes, files_by_key, state)
+        files = [file for file in files if file.key not in hot_keys]
         members = {}
         for stripe in stripes:
             self._check_placement(stripe, state)
@@ -110,6 +113,25 @@ class FinalStateChecker:
         self._measure_stripes(pieces, files, state)
         self._check_replicas(pieces, files, state)
         return state
+
+    def _check_hot_replicas(
+        self, stripes: Iterable[Stripe], files: Mapping[FileKey, StoredFile], state: FinalState
+    ) -> set[FileKey]:
+        """Returns the listed copies of data pieces, up to two of each. Any other is an orphan."""
+        keys = set()
+        for stripe in [stripe for stripe in stripes if stripe.hot_replicas]:
+            data_keys = [piece.key for piece in stripe.pieces[:DATA_COUNT] if piece.key in files]
+            allowed_counts = Counter({files[key].block: _MAX_HOT_REPLICAS for key in data_keys})
+            for replica in stripe.hot_replicas:
+                file = files.get(replica.key)
+                if file is None or file.disk in self.down_disks or not allowed_counts[file.block]:
+                    continue
+                allowed_counts[file.block] -= 1
+                keys.add(file.key)
+                if file.name not in self.corrupted_files:
+                    fragments = list_committed_fragments(file, replica.length)
+                    self._check_data_file(file, fragments, state)
+        return keys
 
     def _list_current_values(self) -> list[Value]:
         return [self.values[tag] for tag in self.current_tags]

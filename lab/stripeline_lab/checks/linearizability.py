@@ -29,7 +29,10 @@ def group_by_key(history: Iterable[Operation]) -> dict[str, list[Operation]]:
     return operations
 
 
-def check_history(history: Sequence[Operation], initial_tags: Mapping[str, int]) -> list[Violation]:
+def check_history(
+    history: Sequence[Operation], initial_tags: Mapping[str, int], clock_tolerance_s: float = 0.0
+) -> list[Violation]:
+    """Operations that are less than `clock_tolerance_s` apart count as concurrent."""
     violations = [
         Violation(
             "wrong-bytes",
@@ -43,7 +46,7 @@ def check_history(history: Sequence[Operation], initial_tags: Mapping[str, int])
         calls = sorted(
             _Call(
                 operation.start_time,
-                math.inf if operation.error else operation.end_time,
+                math.inf if operation.error else operation.end_time + clock_tolerance_s,
                 operation.kind != "get",
                 operation.tag,
             )

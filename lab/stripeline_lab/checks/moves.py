@@ -26,7 +26,7 @@ MOVE_TIMEOUT_S = 60.0
 REBALANCE_TIMEOUT_S = 1800.0
 _MISSING_FILE_CHECKS = ("missing-piece", "missing-replica")
 _MOVE_CHECKS = ("orphan", *_MISSING_FILE_CHECKS)
-_COMMITTED_STATE_CHECKS = ("placement", "parity", "stored-bytes")
+COMMITTED_STATE_CHECKS = ("placement", "parity", "stored-bytes")
 
 
 class Scan(NamedTuple):
@@ -97,7 +97,7 @@ class MoveTracker:
             violations += [
                 item
                 for item in scan.state.violations
-                if item.check in _COMMITTED_STATE_CHECKS and item not in violations
+                if item.check in COMMITTED_STATE_CHECKS and item not in violations
             ]
         while not violations and not has_clean_scan:
             if scan.time > last_scan.time + REBALANCE_TIMEOUT_S:

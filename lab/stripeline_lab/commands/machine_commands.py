@@ -1,17 +1,21 @@
 """`stripeline-lab machine`: the main job on one machine for each rack."""
 
 import argparse
+import gc
 import json
 import signal
 import threading
+import time
 from pathlib import Path
 
 from ..admin import ClusterAdmin
 from ..errors import LabError
+from ..machines.faults import MachineFault, validate_faults
 from ..machines.machine import Machine
 from ..machines.recorder import record_machine
 from ..machines.steps import inspect_machine, load_machine, lose_nodes, run_job
 from ..machines.summary import build_machines_report, build_rebuild_reports
+from ..records import read_records
 from ..report import write_report
 from ..time_table import format_time_table
 from .arguments import (
@@ -43,6 +47,13 @@ def define_commands(subparsers: Subparsers) -> None:
         parser.add_argument(
             "--output", type=Path, required=True, help="the directory for this machine's files"
         )
+    for parser in (record, archive):
+        parser.add_argument(
+            "--start-time",
+            type=parse_positive_number,
+            metavar="UNIX_S",
+            help="when the job starts, the same on every machine; needed for faults",
+        )
     archive.add_argument("--strategy", choices=STRATEGIES, default="auto")
     archive.add_argument("--job-timeout", type=parse_positive_number, default=1800.0)
     inspect.add_argument("--quick", action="store_true", help="does not read the objects back")
@@ -53,12 +64,17 @@ def define_commands(subparsers: Subparsers) -> None:
         add_scenario_arguments(report)
         report.add_argument("directories", type=Path, nargs="+", help="each machine's --output")
         report.add_argument("--report", type=Path, required=True, help="JSON file to write")
+        if function is report_run:
+            report.add_argument(
+                "--external-faults",
+                type=Path,
+                help="JSON lines with kind, targets, start_time and end_time",
+            )
 
 
 def _create_machine(arguments: argparse.Namespace) -> Machine:
     scenario = get_scenario(arguments)
-    if scenario.writes or scenario.faults or (scenario.reads and scenario.reads.bursts):
-        raise LabError(f"{arguments.scenario}: `machine` runs no writes, faults or bursts")
+    validate_faults(scenario)
     return Machine(
         scenario,
         ClusterAdmin(arguments.binary, arguments.cluster),
@@ -68,6 +84,12 @@ def _create_machine(arguments: argparse.Namespace) -> Machine:
     )
 
 
+def _get_start_time(arguments: argparse.Namespace) -> float:
+    if arguments.start_time is None and get_scenario(arguments).faults:
+        raise LabError(f"{arguments.scenario} has faults, which need --start-time")
+    return float(arguments.start_time or time.time())
+
+
 def load_objects(arguments: argparse.Namespace) -> int:
     """Waits for the cluster, then uploads this machine's share through its own gateway."""
     load_machine(_create_machine(arguments))
@@ -75,18 +97,19 @@ def load_objects(arguments: argparse.Namespace) -> int:
 
 
 def record_observations(arguments: argparse.Namespace) -> int:
-    """Runs this machine's share of the reads and records the machine, until SIGINT or SIGTERM."""
+    """Runs this machine's customers and faults and records it, until SIGINT or SIGTERM."""
     stop_requested = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         # The interrupted thread may hold the event's lock.
         signal.signal(signal_number, lambda *_: threading.Thread(target=stop_requested.set).start())
-    record_machine(_create_machine(arguments), stop_requested)
+    record_machine(_create_machine(arguments), _get_start_time(arguments), stop_requested)
     return 0
 
 
 def archive_objects(arguments: argparse.Namespace) -> int:
     """Runs the job and samples its status. Run it on the first archiver's machine."""
-    run_job(_create_machine(arguments), arguments.strategy, arguments.job_timeout)
+    machine = _create_machine(arguments)
+    run_job(machine, arguments.strategy, arguments.job_timeout, _get_start_time(arguments))
     return 0
 
 
@@ -114,7 +137,10 @@ def report_rebuilds(arguments: argparse.Namespace) -> int:
 
 def report_run(arguments: argparse.Namespace) -> int:
     """Checks the promises in the files of all machines, and prints where the time went."""
-    report = build_machines_report(get_scenario(arguments), arguments.directories)
+    gc.disable()  # Millions of records without cycles: collections would double the time.
+    path = arguments.external_faults
+    faults = read_records(path, MachineFault) if path else []
+    report = build_machines_report(get_scenario(arguments), arguments.directories, faults)
     write_report(arguments.report, report)
     print(format_time_table(report))
     if report["promise_violations"] or report["job_failure"]:

@@ -12,6 +12,8 @@ from .arguments import (
     get_scenario,
 )
 
+_MAX_META_GROUP_COUNT = 16
+
 
 def define_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "topology", print_topology)
@@ -27,6 +29,14 @@ def define_commands(subparsers: Subparsers) -> None:
             help="one for each node, or for each rack" if role == "node" else f"one {role} on each",
         )
     parser.add_argument(
+        "--meta-groups",
+        type=int,
+        choices=range(1, _MAX_META_GROUP_COUNT + 1),
+        default=1,
+        metavar="COUNT",
+        help="each has a voter on every meta host",
+    )
+    parser.add_argument(
         "--data-directory", type=Path, required=True, help="holds the disks of each machine"
     )
 
@@ -34,7 +44,8 @@ def define_commands(subparsers: Subparsers) -> None:
 def print_topology(arguments: argparse.Namespace) -> int:
     """Prints the topology file of a scenario's cluster on separate machines."""
     scenario = get_scenario(arguments)
-    hosts = assign_machines(scenario, {role: getattr(arguments, role) for role in ROLE_PORTS})
+    addresses = {role: getattr(arguments, role) for role in ROLE_PORTS}
+    hosts = assign_machines(scenario, addresses, arguments.meta_groups)
     directories = {
         disk: arguments.data_directory / disk for host in hosts for disk in host.list_disks()
     }

@@ -1,24 +1,24 @@
-"""A machine's share of the customers: its uploads, its open-loop reads and the final reads."""
+"""A machine's share of the customers: the initial uploads, the workload and the final reads."""
 
 import asyncio
-import threading
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from multiprocessing.connection import Connection
 
 from ..bulk_transfer import create_buckets
 from ..compiled_client import OK, CompiledClient, Request, Result
-from ..dataset import Value, compute_mean_size, create_dataset, create_random
+from ..dataset import Value, create_dataset
 from ..errors import LabError
+from ..history import Operation
+from ..linux import raise_priority
+from ..records import read_records
 from ..units import MIB
-from ..workload import ReadSampler
-from .machine import Machine
+from ..verification import read_final_values
+from ..workload import Workload, serve_workload
+from .machine import HISTORY_FILE, Machine
 
 _MAX_TRANSFER_CONNECTIONS = 64
 _TRANSFER_BYTES_IN_FLIGHT = 128 * MIB
 _ATTEMPT_COUNT = 10
-_READ_CONNECTION_COUNT = 256
-# How long before its due time a read is handed to the client program.
-_READ_LEAD_S = 1.0
 
 
 def _list_own_values(machine: Machine) -> list[Value]:
@@ -30,7 +30,7 @@ def _transfer_values(client: CompiledClient, method: str, values: Sequence[Value
     total_bytes = max(sum(value.size for value in values), 1)
     connection_count = _TRANSFER_BYTES_IN_FLIGHT * len(values) // total_bytes
     return client.run_requests(
-        (Request(method, value, range(value.size)) for value in values),
+        [Request(method, value, range(value.size)) for value in values],
         min(max(connection_count, 2), _MAX_TRANSFER_CONNECTIONS),
     )
 
@@ -53,21 +53,15 @@ def read_values(machine: Machine, client: CompiledClient) -> list[Result]:
     return _transfer_values(client, "GET", _list_own_values(machine))
 
 
-def run_reads(
-    machine: Machine, client: CompiledClient, stop_requested: threading.Event
-) -> list[Result]:
-    """Reads at Poisson arrival times. All machines agree on which objects are popular."""
-    scenario = machine.scenario
-    assert scenario.reads
-    reads, sampler = scenario.reads, ReadSampler(scenario, create_dataset(scenario))
-    index, count = machine.get_client_share()
-    generator = create_random(scenario.seed, f"read/{index}")
-    rate_per_s = reads.bytes_per_s / compute_mean_size(reads.sizes) / count
+def read_written_keys(machine: Machine, client: CompiledClient) -> list[Operation]:
+    """Reads the keys that this machine's customers wrote or deleted during the recording."""
+    history = read_records(machine.output_directory / HISTORY_FILE, Operation)
+    dataset = create_dataset(machine.scenario)
+    return read_final_values(client.access, dataset, history, all_keys=False)
 
-    def generate_requests() -> Iterator[Request]:
-        due_time = time.time() + _READ_LEAD_S
-        while not stop_requested.wait(max(due_time - _READ_LEAD_S - time.time(), 0)):
-            yield Request("GET", *sampler.draw_read(reads, generator), due_time)
-            due_time += generator.expovariate(rate_per_s)
 
-    return client.run_requests(generate_requests(), _READ_CONNECTION_COUNT)
+def serve_customers(machine: Machine, client: CompiledClient, connection: Connection) -> None:
+    """Worker body, as `serve_workload`. All machines agree on which objects are popular."""
+    raise_priority()
+    dataset, share = create_dataset(machine.scenario), machine.get_client_share()
+    serve_workload(Workload(machine.scenario, dataset, client.access, share=share), connection)

@@ -8,20 +8,25 @@ from ..admin import ClusterAdmin, list_node_disks
 from ..compiled_client import CompiledClient
 from ..errors import LabError
 from ..scenario import Rack, Scenario
+from ..workload import Share
 
 MACHINE_FILE = "machine.json"
 UPLOADS_FILE = "uploads.jsonl.gz"
-READS_FILE = "reads.jsonl.gz"
+HISTORY_FILE = "history.jsonl.gz"
+FINAL_HISTORY_FILE = "final_history.jsonl.gz"
 FINAL_READS_FILE = "final_reads.jsonl.gz"
+FAULTS_FILE = "faults.jsonl.gz"
 CPU_FILE = "cpu.jsonl.gz"
 METRICS_FILE = "metrics.jsonl.gz"
 TRAFFIC_FILE = "traffic.npz"
 FILE_EVENTS_FILE = "file_events.jsonl.gz"
 SEEN_FILES_FILE = "seen_files.jsonl.gz"
-INVENTORY_FILE = "inventory.jsonl.gz"
 JOB_FILE = "job.jsonl.gz"
 LOSSES_FILE = "losses.jsonl.gz"
 STATUS_FILE = "status.jsonl.gz"
+# Each `inspect` writes these into a new subdirectory.
+SCAN_DIRECTORY_PREFIX = "scan"
+INVENTORY_FILE = "inventory.jsonl.gz"
 STRIPES_FILE = "stripes.jsonl.gz"
 
 
@@ -60,10 +65,10 @@ class Machine:
         """Whether this machine has the first archiver, and so issues the operator's commands."""
         return self._list_hosts("archiver")[0] == self.host
 
-    def get_client_share(self) -> tuple[int, int]:
+    def get_client_share(self) -> Share:
         """Returns this machine's index among those with a gateway, and their count."""
         hosts = self._list_hosts("gateway")
-        return hosts.index(self.host), len(hosts)
+        return Share(hosts.index(self.host), len(hosts))
 
     def create_client(self) -> CompiledClient | None:
         """Returns a client of this machine's first gateway, or None if it has none."""

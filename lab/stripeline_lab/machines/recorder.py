@@ -1,4 +1,4 @@
-"""Records one machine while its customers read: uplink, files, processors and metrics."""
+"""Records one machine under its customers and faults: uplink, files, processors and metrics."""
 
 import contextlib
 import functools
@@ -15,6 +15,7 @@ import numpy as np
 
 from ..cpu_usage import SAMPLE_INTERVAL_S, take_cpu_sample
 from ..file_events import FileLog, serve_file_events
+from ..history import Operation
 from ..linux import find_interface
 from ..periodic import collect_periodically
 from ..records import write_records
@@ -22,13 +23,16 @@ from ..scenario import Rack
 from ..topology import list_links
 from ..traffic import Traffic, serve_traffic
 from ..workers import Worker
-from .customers import run_reads
+from ..workload import ARCHIVAL_PHASE, WARM_UP_PHASE, Phase
+from .customers import serve_customers
+from .faults import inject_faults
 from .machine import (
     CPU_FILE,
+    FAULTS_FILE,
     FILE_EVENTS_FILE,
+    HISTORY_FILE,
     MACHINE_FILE,
     METRICS_FILE,
-    READS_FILE,
     SEEN_FILES_FILE,
     TRAFFIC_FILE,
     Machine,
@@ -46,12 +50,18 @@ class MetricsSample(NamedTuple):
     text: str | None
 
 
-def record_machine(machine: Machine, stop_requested: threading.Event) -> None:
-    """Writes machine.json once it records, and the other files after `stop_requested`."""
+def record_machine(machine: Machine, start_time: float, stop_requested: threading.Event) -> None:
+    """Writes machine.json once it records, and the other files after `stop_requested`.
+
+    Deletes, overwrites, bursts and faults count from `start_time`, when the job starts.
+    """
     directory, rack, client = machine.output_directory, machine.find_rack(), machine.create_client()
+    customers = client and Worker("client", functools.partial(serve_customers, machine, client))
     with contextlib.ExitStack() as stack:
         if rack:
             stack.enter_context(_record_rack(machine, rack))
+        if customers:
+            customers.call(Phase(WARM_UP_PHASE))
         cpu_samples = stack.enter_context(collect_periodically(take_cpu_sample, SAMPLE_INTERVAL_S))
         scrapes = [
             stack.enter_context(
@@ -61,11 +71,25 @@ def record_machine(machine: Machine, stop_requested: threading.Event) -> None:
         ]
         description = {"host": machine.host, "rack": rack and rack.name, "start_time": time.time()}
         (directory / MACHINE_FILE).write_text(json.dumps(description))
-        if client and machine.scenario.reads:
-            write_records(directory / READS_FILE, run_reads(machine, client, stop_requested))
-        stop_requested.wait()
+        with inject_faults(machine, start_time) as faults:
+            stop_requested.wait(start_time - time.time())
+            if customers:
+                customers.call(Phase(ARCHIVAL_PHASE))
+            stop_requested.wait()
+        if customers:
+            write_records(directory / HISTORY_FILE, map(_round_times, customers.call(None)))
+    write_records(directory / FAULTS_FILE, faults)
     write_records(directory / CPU_FILE, cpu_samples)
     write_records(directory / METRICS_FILE, itertools.chain(*itertools.chain(*scrapes)))
+
+
+def _round_times(operation: Operation) -> Operation:
+    """Rounds to 0.1 ms, which halves the compressed size of a history."""
+    return operation._replace(
+        scheduled_time=round(operation.scheduled_time, 4),
+        start_time=round(operation.start_time, 4),
+        end_time=round(operation.end_time, 4),
+    )
 
 
 @contextlib.contextmanager

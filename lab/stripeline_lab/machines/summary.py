@@ -1,42 +1,57 @@
 """Joins the files of all machines into one report, with the checks of a run on one machine."""
 
+import bisect
 import json
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
 
-from ..admin import parse_stripe
 from ..bound import find_placed_blocks
 from ..checks import Violation
-from ..compiled_client import FAILED, OK, WRONG, Result
+from ..compiled_client import OK, WRONG, Result
 from ..cpu_usage import CpuSample, measure_increase
 from ..dataset import create_dataset
 from ..errors import LabError
+from ..faults import FiredFault, list_lost_targets
 from ..file_events import DELETED, INITIAL, FileEvent, FileLog
+from ..history import Operation
 from ..inventory import parse_stored_file
 from ..job import Job
-from ..rebuild import REBUILD_PHASE, Loss, summarize_rebuild
+from ..rebuild import REBUILD_PHASE, Loss, list_target_nodes, summarize_rebuild
 from ..records import read_records
-from ..report import Observations, build_report, get_node_racks
+from ..report import Observations, build_report, get_node_racks, summarize_outside_faults
 from ..scenario import Scenario
-from ..topology import ROLE_PORTS, list_links
+from ..topology import ROLE_PORTS, format_disk_name, list_links
 from ..traffic import INTERVAL_S, Traffic
-from ..verification import create_final_state_checker, summarize_latencies
+from ..verification import (
+    check_clients,
+    create_final_state_checker,
+    summarize_latencies,
+    summarize_latency,
+)
+from ..workload import ARCHIVAL_PHASE, PROBE_PHASE, WARM_UP_PHASE
 from . import machine as files
+from .faults import MachineFault
 from .recorder import MetricsSample
+from .scans import check_scans, exclude_open_blocks, list_unlisted_stripes
+from .steps import StatusSample
 
 T = TypeVar("T")
 
+_PHASES = (WARM_UP_PHASE, "before", ARCHIVAL_PHASE, "after")
 # Only the last reads before the job count: gateways open their connections during the earlier ones.
 _REFERENCE_PERIOD_S = 10.0
-# A delete is replayed this much later than its machine saw it, since clocks and recorders differ.
+# Clocks and recorders differ: a delete is replayed this much later, and a request lasts longer.
 _CLOCK_TOLERANCE_S = 0.25
 
 
-def build_machines_report(scenario: Scenario, directories: Sequence[Path]) -> dict[str, Any]:
+def build_machines_report(
+    scenario: Scenario, directories: Sequence[Path], external_faults: Sequence[MachineFault]
+) -> dict[str, Any]:
     """`directories` has the output directory of every machine."""
     machines, racks = _read_machines(scenario, directories)
     if len(jobs := _read_optional(directories, files.JOB_FILE, Job)) != 1:
@@ -44,56 +59,71 @@ def build_machines_report(scenario: Scenario, directories: Sequence[Path]) -> di
     job, dataset, node_racks = jobs[0], create_dataset(scenario), get_node_racks(scenario)
     if max(item["start_time"] for item in machines.values()) > job.start_time:
         raise LabError("the job started before every machine recorded")
-    stripes = _read_optional(directories, files.STRIPES_FILE, parse_stripe)
-    file_log = _merge_file_logs(racks.values())
+    histories = {path: _read_history(path, job) for path in directories}
+    history = [operation for operations in histories.values() for operation in operations]
+    faults = _merge_faults(directories, external_faults)
+    losses = _read_optional(directories, files.LOSSES_FILE, Loss)
+    drained_targets = [target for loss in losses for target in loss.targets]
+    lost_nodes = list_target_nodes(scenario, list_lost_targets(faults) + drained_targets)
     checker = create_final_state_checker(
-        dataset, [], node_racks, scenario.archive.max_pieces_per_rack
+        dataset,
+        history,
+        node_racks,
+        scenario.archive.max_pieces_per_rack,
+        down_disks={
+            format_disk_name(node, index)
+            for rack in scenario.racks
+            for node in lost_nodes.intersection(rack.node_names)
+            for index in range(rack.disks_per_node)
+        },
     )
-    inventory = _read_all(racks.values(), files.INVENTORY_FILE, parse_stored_file)
+    stripes, final_state, transient_count = check_scans(checker, directories, racks.values())
+    file_log = _merge_file_logs(racks.values())
+    exclude_open_blocks(final_state, file_log)
     cpu_samples = {
         item["host"]: read_records(path / files.CPU_FILE, CpuSample)
         for path, item in machines.items()
     }
-    uploads, reads, final_reads = (
-        _read_optional(directories, name, Result)
-        for name in (files.UPLOADS_FILE, files.READS_FILE, files.FINAL_READS_FILE)
-    )
-    wrong_reads = [result for result in reads + final_reads if result.outcome == WRONG]
-    violations = [Violation("wrong-bytes", str(result)) for result in wrong_reads]
-    violations += [
-        Violation("unreadable", str(result)) for result in final_reads if result.outcome == FAILED
-    ]
+    uploads = _read_optional(directories, files.UPLOADS_FILE, Result)
+    final_reads = _read_optional(directories, files.FINAL_READS_FILE, Result)
+    killed_targets = {target for item in faults if item.kind == "kill" for target in item.targets}
     observations = Observations(
         scenario=scenario,
         dataset=dataset,
         job=job,
-        history=[],
+        history=history,
         traffic=_merge_traffic(scenario, racks),
         file_log=file_log,
         loaded_blocks=find_placed_blocks(file_log.list_initial_files(), dataset.cold, node_racks),
         stripes_seen=stripes,
-        final_state=checker.check_disks(stripes, inventory),
-        fired_faults=[],
+        final_state=final_state,
+        fired_faults=faults,
         corrupted_files=[],
-        crashes=_list_crashes(directories),
+        crashes=_list_crashes(
+            directories, killed_targets | list_target_nodes(scenario, killed_targets) | lost_nodes
+        ),
         job_cpu_s=_sum_cpu_times(cpu_samples.values(), job),
         disk_requests={},
         cpu_samples=cpu_samples,
         rack_machines={rack: machines[path]["host"] for rack, path in racks.items()},
+        unlisted_stripes=list_unlisted_stripes(stripes, file_log.files),
+        clock_tolerance_s=_CLOCK_TOLERANCE_S,
     )
-    phases = _summarize_reads(reads, job)
     # A gateway on a rack's machine competes with its nodes for processors and the network.
-    separate_reads = _read_optional(set(machines) - set(racks.values()), files.READS_FILE, Result)
-    return build_report(observations, violations) | {
+    separate_history = [
+        operation for path in machines.keys() - racks.values() for operation in histories[path]
+    ]
+    report = build_report(observations, _check_final_reads(final_reads, history))
+    report["puts"]["load"] = summarize_latencies(
+        result.latency_ms if result.outcome == OK else math.inf for result in uploads
+    )
+    report["write_errors"] += report["puts"]["load"]["errors"]
+    return report | {
         "scenario": scenario.name,
         "seed": scenario.seed,
-        "read_p99_ms": {phase: summary["p99_ms"] for phase, summary in phases.items()},
-        "reads": phases,
-        "separate_gateway_reads": _summarize_reads(separate_reads, job),
-        "puts": {"load": _summarize_results(uploads)},
-        "read_errors": sum(result.outcome == FAILED for result in reads + final_reads),
-        "write_errors": sum(result.outcome != OK for result in uploads),
+        "separate_gateway_reads": _summarize_phases(separate_history, faults),
         "final_read_count": len(final_reads),
+        "transient_finding_count": transient_count,
     }
 
 
@@ -107,7 +137,9 @@ def build_rebuild_reports(scenario: Scenario, directories: Sequence[Path]) -> li
     if max(item["start_time"] for item in machines.values()) > losses[0].start_time:
         raise LabError("nodes were lost before every machine recorded")
     file_log, traffic = _merge_file_logs(racks.values()), _merge_traffic(scenario, racks)
-    reads = _read_optional(directories, files.READS_FILE, Result)
+    history = _read_optional(directories, files.HISTORY_FILE, Operation)
+    reads = [operation for operation in history if operation.kind == "get"]
+    wrong_reads = check_clients(create_dataset(scenario), history, _CLOCK_TOLERANCE_S)
     reports = []
     for index, loss in enumerate(losses):
         report = summarize_rebuild(scenario, file_log, traffic, loss, losses[:index])
@@ -116,9 +148,12 @@ def build_rebuild_reports(scenario: Scenario, directories: Sequence[Path]) -> li
             "before": (losses[0].start_time - _REFERENCE_PERIOD_S, losses[0].start_time),
             REBUILD_PHASE: (start_time, start_time + (report["rebuild_s"] or 0)),
         }
-        report["reads"] = _summarize_periods(reads, periods)
-        report["wrong_reads"] = sum(read.outcome == WRONG for read in reads)
-        report["read_errors"] = sum(read.outcome == FAILED for read in reads)
+        report["reads"] = {
+            phase: summarize_latency([read for read in reads if start <= read.scheduled_time < end])
+            for phase, (start, end) in periods.items()
+        }
+        report["wrong_reads"] = len(wrong_reads)
+        report["read_errors"] = sum(bool(read.error) for read in reads)
         reports.append(report)
     return reports
 
@@ -176,9 +211,9 @@ def _merge_traffic(scenario: Scenario, directories: dict[str, Path]) -> Traffic:
     )
 
 
-def _list_crashes(directories: Iterable[Path]) -> list[str]:
+def _list_crashes(directories: Iterable[Path], killed_names: set[str]) -> list[str]:
     samples = _read_all(directories, files.METRICS_FILE, MetricsSample)
-    names = {sample.process for sample in samples if sample.text is None}
+    names = {sample.process for sample in samples if sample.text is None} - killed_names
     return [f"{name} refused a connection to its metrics port" for name in sorted(names)]
 
 
@@ -190,27 +225,58 @@ def _sum_cpu_times(machines: Iterable[Sequence[CpuSample]], job: Job) -> dict[st
     return {role: sum(item.get(role, 0) for item in increases) for role in ROLE_PORTS}
 
 
-def _summarize_results(results: Sequence[Result]) -> dict[str, Any]:
-    summary = summarize_latencies(
-        [result.latency_ms if result.outcome == OK else math.inf for result in results]
-    )
-    summary["client_lag_p99_ms"] = summarize_latencies([item.lag_ms for item in results])["p99_ms"]
-    return summary
+def _read_history(directory: Path, job: Job) -> list[Operation]:
+    """Names each request's phase by its time, since the clients do not know when the job ends."""
+    limits = (job.start_time - _REFERENCE_PERIOD_S, job.start_time, job.end_time)
+
+    def parse_operation(phase: str, **fields: Any) -> Operation:
+        if phase != PROBE_PHASE:
+            phase = _PHASES[bisect.bisect(limits, fields["scheduled_time"])]
+        return Operation(phase=phase, **fields)
+
+    history = _read_optional([directory], files.HISTORY_FILE, parse_operation)
+    return history + _read_optional([directory], files.FINAL_HISTORY_FILE, Operation)
 
 
-def _summarize_reads(reads: Sequence[Result], job: Job) -> dict[str, Any]:
-    periods = {
-        "before": (job.start_time - _REFERENCE_PERIOD_S, job.start_time),
-        "during": (job.start_time, job.end_time),
-        "after": (job.end_time, math.inf),
-    }
-    return _summarize_periods(reads, periods)
+def _merge_faults(
+    directories: Sequence[Path], external_faults: Sequence[MachineFault]
+) -> list[FiredFault]:
+    """Joins the parts of each fault that several machines have injected."""
+    samples = _read_optional(directories, files.STATUS_FILE, StatusSample)
+    parts_by_index = defaultdict(list)
+    for part in _read_all(directories, files.FAULTS_FILE, MachineFault):
+        parts_by_index[part.fault_index].append(part)
+    faults = []
+    for parts in [*parts_by_index.values(), *([fault] for fault in external_faults)]:
+        start_time = min(part.start_time for part in parts)
+        statuses = [item.status for item in samples if item.status and item.time < start_time]
+        faults.append(
+            FiredFault(
+                parts[0].kind,
+                tuple(target for part in parts for target in part.targets),
+                start_time,
+                statuses[-1].get("stripes_in_flight") if statuses else None,
+                max((part.end_time for part in parts if part.end_time), default=None),
+            )
+        )
+    return sorted(faults, key=lambda fault: fault.start_time)
 
 
-def _summarize_periods(
-    reads: Sequence[Result], periods: dict[str, tuple[float, float]]
-) -> dict[str, Any]:
-    return {
-        phase: _summarize_results([read for read in reads if start <= read.due_time < end])
-        for phase, (start, end) in periods.items()
-    }
+def _check_final_reads(results: Iterable[Result], history: Iterable[Operation]) -> list[Violation]:
+    """`results` expect the loaded values. The history has the final reads of the written keys."""
+    written_keys = {operation.key for operation in history if operation.kind != "get"}
+    return [
+        Violation("wrong-bytes" if result.outcome == WRONG else "unreadable", str(result))
+        for result in results
+        if result.outcome != OK and result.key not in written_keys
+    ]
+
+
+def _summarize_phases(history: Sequence[Operation], faults: Sequence[FiredFault]) -> dict[str, Any]:
+    summaries = {}
+    for phase in _PHASES[1:]:
+        reads = [item for item in history if (item.kind, item.phase) == ("get", phase)]
+        summaries[phase] = summarize_latency(reads)
+        if faults and phase == ARCHIVAL_PHASE:
+            summaries[phase]["outside_faults"] = summarize_outside_faults(reads, faults)
+    return summaries
