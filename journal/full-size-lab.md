@@ -14,7 +14,7 @@ the analysis. The report of a 344 GB job takes 36 s on one core; stopping the re
 
 | Part | Options | Chosen |
 |---|---|---|
-| Clients | Give `s3_benchmark` an open loop, as the first run did. Its contents differ from the lab's, so no disk check could identify them, and Zipf and sizes would exist twice. | Python draws the requests, 150 a second on each machine, and pipes them with their due times to a compiled sender. Its lag is 3 to 9 ms at p99. |
+| Clients (since replaced by the Python workload of a run on one machine; see [real-night.md](real-night.md)) | Give `s3_benchmark` an open loop, as the first run did. Its contents differ from the lab's, so no disk check could identify them, and Zipf and sizes would exist twice. | Python draws the requests, 150 a second on each machine, and pipes them with their due times to a compiled sender. Its lag is 3 to 9 ms at p99. |
 | Parity | Regenerate and encode all data in one place: an estimated 1,800 CPU seconds in Python, or 400 with ISA-L, which is the product's own library. | Each machine folds its pieces into 97-byte linear fingerprints, and the report encodes those. Data files are still compared with their values byte by byte. A run on one machine keeps the exact SHA-256. |
 | Cap | Firewall counters, read by a timer: a late timer merges two intervals. | The lab's packet capture with kernel timestamps. It works on the tunnel between machines. Node links are not checked: a sender's port does not name its node. |
 | Order of deletes | Leave it out, as `check` does. | Merge the machines' file events by time, with deletes replayed 0.25 s late for clock differences. A test moves deletes ahead of the job and expects violations. |
@@ -37,5 +37,6 @@ A client on each gateway's machine compares every byte. The report is that of `r
 
 - Links are not shaped, and the cap is checked on uplinks only.
 - Parities are compared by linear fingerprints, and the order of deletes to within 0.25 s.
-- The disks are scanned once, so rebalancing must be off.
-- `before` is the 10 s before the job. There are no writes, bursts or faults. `separate_gateway_reads` covers the gateways on machines without nodes.
+- The lab does not wait for a quiet cluster. Each `inspect` is one scan, and a surplus or absent file counts if every scan finds it.
+- Requests less than 0.25 s apart count as concurrent. Stripes that compaction has retired are known from the manifests of their parities.
+- `before` is the 10 s before the job. Faults, deletes and overwrites go on until the recording ends. `separate_gateway_reads` covers the gateways on machines without nodes.

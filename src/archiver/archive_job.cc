@@ -32,6 +32,8 @@ constexpr Duration kClusterFitTimeout = 2min;
 constexpr Duration kClusterFitPollInterval = 20ms;
 // A job ends without the deletes that make no progress for this long, such as those on a dead node.
 constexpr Duration kReclaimStallTimeout = 30s;
+// Suffices for the reclaimer to list every tombstone, if the nodes that are down are not awaited.
+constexpr Duration kMinReclaimStallTimeout = 3s;
 constexpr Duration kReclaimPollInterval = 20ms;
 constexpr Duration kReclaimIdleTimeout = 500ms;
 
@@ -326,15 +328,20 @@ Task<void> ArchiveJob::ExecuteRun(std::unique_ptr<BatchRun> run) {
 
 Task<void> ArchiveJob::WaitForReclaim() {
   uint64_t previous_count = 0;
-  TimePoint deadline = Clock::now() + kReclaimStallTimeout;
+  TimePoint last_progress_at = Clock::now();
   while (true) {
     co_await services_.reclaimer.WaitUntilIdle(Clock::now() + kReclaimIdleTimeout);
     const bool are_counters_current = co_await RefreshCounters();
     const uint64_t count = counters_.unreclaimed_copy_count();
     if ((count == 0 && are_counters_current) || has_ended()) co_return;
+    const bool are_only_lost_nodes_awaited =
+        are_counters_current && services_.reclaimer.queued_copy_count() == 0 &&
+        services_.directory.GetShortestOutage() >= kReclaimStallTimeout;
+    const Duration timeout =
+        are_only_lost_nodes_awaited ? kMinReclaimStallTimeout : kReclaimStallTimeout;
     if (std::exchange(previous_count, count) != count) {
-      deadline = Clock::now() + kReclaimStallTimeout;
-    } else if (Clock::now() >= deadline) {
+      last_progress_at = Clock::now();
+    } else if (Clock::now() >= last_progress_at + timeout) {
       spdlog::warn("Spare replicas wait for unavailable nodes: job_id={} copy_count={}",
                    id_.ToHex(), count);
       co_return;

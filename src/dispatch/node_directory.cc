@@ -88,6 +88,14 @@ void NodeDirectory::Refresh(const proto::ClusterView& view, const Topology& view
   if (has_changed) ++state_revision_;
 }
 
+Duration NodeDirectory::GetShortestOutage() const {
+  std::optional<Duration> shortest;
+  for (NodeId node = 0; node < silences_.size(); ++node) {
+    if (!HasSession(node)) shortest = std::min(shortest.value_or(Duration::max()), silences_[node]);
+  }
+  return shortest.value_or(Duration::zero());
+}
+
 bool NodeDirectory::RefreshDisks(const proto::ClusterView& view) {
   bool has_changed = false;
   for (NodeId node = 0; node < std::min<size_t>(disks_.size(), view.statuses_size()); ++node) {

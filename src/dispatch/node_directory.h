@@ -82,6 +82,9 @@ class NodeDirectory {
   // The time since the node's last heartbeat, as of the last Refresh.
   Duration GetSilence(NodeId node) const { return silences_[node]; }
 
+  // The least silence among the nodes without a session. Zero if every node has one.
+  Duration GetShortestOutage() const;
+
   // False from the start or a lapse of the leadership until the nodes have had time to get leases.
   // Until then a node that is not alive in topology() may well be running.
   bool is_settled() const { return is_settled_; }

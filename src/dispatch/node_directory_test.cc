@@ -48,6 +48,13 @@ TEST_F(NodeDirectoryTest, ARestartWithTheSameDeclarationKeepsTheTopology) {
   EXPECT_EQ(directory_.topology_revision(), revision);
 }
 
+TEST_F(NodeDirectoryTest, TheShortestOutageIsThatOfTheNodeThatWasHeardLast) {
+  view_.mutable_statuses(0)->set_silent_ms(60'000);
+  view_.mutable_statuses(1)->set_silent_ms(9'000);
+  PublishView();
+  EXPECT_EQ(directory_.GetShortestOutage(), 9s);
+}
+
 TEST_F(NodeDirectoryTest, ConfiguredSharesReplaceTheDeclaredOnes) {
   AddRackWithNode("r2");
   directory_ = NodeDirectory(std::make_shared<NodeLeases>(1),
