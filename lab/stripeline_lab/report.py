@@ -201,13 +201,16 @@ def find_reclaim_times(
 ) -> dict[tuple[str, str], float]:
     """Returns when the unlink of a spare first left each block with at most one file.
 
-    Hot replicas and the files of `lost_nodes` do not count.
+    Hot replicas and the files of `lost_nodes` do not count. If a file that was written during the
+    run goes last, as that of an aborted attempt may, the last unlink of a loaded one counts.
     """
     file_counts: Counter[tuple[str, str]] = Counter()
     reclaim_times: dict[tuple[str, str], float] = {}
     # If a spare is on a failed disk, it is the one file left when compaction retires the piece.
     kept_files = {piece.key for stripe in stripes for piece in stripe.pieces}
     hot_files = {replica.key for stripe in stripes for replica in stripe.hot_replicas}
+    loaded_files = {event.key for event in log.events if event.kind == INITIAL}
+    unlink_times: dict[tuple[str, str], float] = {}
     for event in log.events:
         if event.node in lost_nodes or event.key in hot_files:
             continue
@@ -216,8 +219,10 @@ def find_reclaim_times(
             file_counts[block] += 1
             continue
         file_counts[block] -= 1
+        if event.key in loaded_files:
+            unlink_times[block] = event.time
         if file_counts[block] <= 1 and event.key not in kept_files:
-            reclaim_times.setdefault(block, event.time)
+            reclaim_times.setdefault(block, unlink_times.get(block, event.time))
     return reclaim_times
 
 
