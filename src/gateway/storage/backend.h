@@ -44,6 +44,8 @@ class Backend {
   NodePool& nodes() { return shared_.nodes; }
   ReplicaChooser& replica_chooser() { return shared_.replica_chooser; }
   BlockingPool& compute_pool() { return shared_.compute_pool; }
+  PopularityTable& popularity() { return shared_.popularity; }
+  ReadCoalescer& read_coalescer() { return shared_.read_coalescer; }
   SliceCache& slice_cache() { return shared_.slice_cache; }
   LocationCache& location_cache() { return shared_.location_cache; }
   ForeignBlockCache& foreign_block_cache() { return shared_.foreign_block_cache; }

@@ -1,10 +1,14 @@
 #include "gateway/storage/lookup_batcher.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/this_coro.hpp>
 #include <cmath>
 #include <optional>
+#include <span>
+#include <string>
 #include <utility>
 
 #include "metadata/limits.h"
@@ -97,14 +101,29 @@ Task<void> LookupBatcher::SendBatch(MetaClient& meta, const Batch& batch) {
     co_return;
   }
   proto::LookupObjectsRequest request;
-  for (const PendingLookup* lookup : batch) *request.add_lookups() = lookup->request;
-  auto response = co_await meta.Call(std::move(request));
-  for (int index = 0; index < std::ssize(batch); ++index) {
-    if (!response.ok()) {
-      batch[index]->result = response.status();
-    } else if (index < response->results_size()) {
-      batch[index]->result = std::move(*response->mutable_results(index));
+  // Equal lookups are sent once, because all those of a viral object go to one group.
+  absl::flat_hash_map<std::string, size_t> indexes;
+  std::vector<Batch> callers;  // By index in `request`.
+  for (PendingLookup* lookup : batch) {
+    const auto [entry, is_new] =
+        indexes.try_emplace(lookup->request.SerializeAsString(), callers.size());
+    if (is_new) {
+      *request.add_lookups() = lookup->request;
+      callers.emplace_back();
     }
+    callers[entry->second].push_back(lookup);
+  }
+  auto response = co_await meta.Call(std::move(request));
+  if (!response.ok()) {
+    for (PendingLookup* lookup : batch) lookup->result = response.status();
+    co_return;
+  }
+  for (int index = 0; index < std::min<int64_t>(std::ssize(callers), response->results_size());
+       ++index) {
+    Batch& lookups = callers[index];
+    for (PendingLookup* lookup : std::span(lookups).subspan(1))
+      lookup->result = response->results(index);
+    lookups[0]->result = std::move(*response->mutable_results(index));
   }
 }
 

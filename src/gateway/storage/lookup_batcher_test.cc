@@ -24,7 +24,7 @@ class LookupBatcherTest : public testing::Test {
     cluster_.view().mutable_cluster()->set_format_version(cluster_version);
     Backend& backend = cluster_.StartBackend();
     const auto make_key = [&](int index) {
-      return std::string(key_bytes, 'k') + std::to_string(index);
+      return std::string(key_bytes, 'k') + std::to_string(index % key_count_);
     };
     std::vector<Task<absl::StatusOr<proto::LookupObjectResponse>>> lookups;
     for (int index = 0; index < count; ++index) {
@@ -60,6 +60,7 @@ class LookupBatcherTest : public testing::Test {
   }
 
   int max_result_count_ = 1000;
+  int key_count_ = 1000;
   std::vector<int> request_sizes_;
   FakeCluster cluster_{{}, std::bind_front(&LookupBatcherTest::ServeMeta, this)};
 };
@@ -80,6 +81,13 @@ TEST_F(LookupBatcherTest, LookupsBeyondTheEndOfAResponseAreRepeatedAlone) {
   EXPECT_THAT(request_sizes_, testing::Contains(testing::Gt(2)));
   const auto add_answered = [](int sum, int size) { return sum + std::min(size, 2); };
   EXPECT_EQ(std::accumulate(request_sizes_.begin(), request_sizes_.end(), 0, add_answered), 100);
+}
+
+TEST_F(LookupBatcherTest, EqualLookupsOfABatchAreSentOnce) {
+  key_count_ = 3;
+  LookUpKeys(/*count=*/1000, /*cluster_version=*/3);
+  EXPECT_THAT(request_sizes_, testing::Each(testing::Le(key_count_)));
+  EXPECT_LT(std::reduce(request_sizes_.begin(), request_sizes_.end()), 1000);
 }
 
 TEST_F(LookupBatcherTest, NothingIsBatchedUntilTheClusterIsUpgraded) {

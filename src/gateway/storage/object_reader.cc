@@ -15,8 +15,8 @@ ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& 
     : backend_(backend),
       first_page_(lookup),
       bucket_(std::move(bucket)),
-      is_cached_((lookup.archived() || std::ranges::any_of(lookup.blocks(), IsStriped)) &&
-                 backend.slice_cache().CountRequest(lookup.object().key(), Clock::now())),
+      request_(backend.popularity(), bucket_, lookup.object().key(), offset,
+               lookup.archived() || std::ranges::any_of(lookup.blocks(), IsStriped), Clock::now()),
       speculative_read_(speculative_read),
       window_(backend.transfer_budget()),
       offset_in_object_(offset),
@@ -24,7 +24,7 @@ ObjectReader::ObjectReader(Backend& backend, const proto::LookupObjectResponse& 
   SeekInPage(lookup);
   if (speculative_read == nullptr) return;
   // A speculative read would bypass the slice cache.
-  if (is_cached_) {
+  if (backend.slice_cache().CanHold(std::min(length, kSliceBytes)) && request_.IsPopular()) {
     speculative_read->EraseHint();
   } else {
     speculative_read->RecordLookup(lookup);
@@ -77,7 +77,7 @@ void ObjectReader::SkipFinishedExtents() {
 void ObjectReader::AddLocations(
     const google::protobuf::RepeatedPtrField<proto::BlockRecord>& blocks) {
   for (const proto::BlockRecord& block : blocks) {
-    locations_[GetOriginalId(block)] = std::make_shared<ExtentBlock>(block, is_cached_);
+    locations_[GetOriginalId(block)] = std::make_shared<ExtentBlock>(block, /*is_cached=*/false);
   }
 }
 
@@ -89,6 +89,7 @@ Task<absl::Status> ObjectReader::RequestSlice(TransferWindow::Slot slot,
   const uint64_t offset = extent.offset() + offset_in_extent_;
   const std::shared_ptr<ExtentBlock>& block = locations_.at(extent.block_id());
   CO_RETURN_IF_ERROR(backend_.reporter().RecordRead(block->location->block, length));
+  block->location->is_cached = backend_.slice_cache().CanHold(length) && request_.IsPopular();
   std::shared_ptr<PendingSlice> slice;
   if (SpeculativeRead* read = std::exchange(speculative_read_, nullptr)) {
     slice = read->TakeSlice(block->location->block, offset, length);

@@ -50,7 +50,7 @@ class ObjectReader {
   std::string bucket_;
   std::unique_ptr<const proto::LookupObjectResponse> later_page_;
   const google::protobuf::RepeatedPtrField<proto::Extent>* extents_ = nullptr;  // Of either page.
-  bool is_cached_;
+  PopularityTable::Request request_;
   SpeculativeRead* speculative_read_;  // Null after the first slice.
   TransferWindow window_;
   // The position of the next slice to request.

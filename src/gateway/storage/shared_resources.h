@@ -17,6 +17,8 @@
 #include "gateway/storage/location_cache.h"
 #include "gateway/storage/lookup_batcher.h"
 #include "gateway/storage/node_pool.h"
+#include "gateway/storage/popularity_table.h"
+#include "gateway/storage/read_coalescer.h"
 #include "gateway/storage/read_cost_model.h"
 #include "gateway/storage/read_reporter.h"
 #include "gateway/storage/replica_chooser.h"
@@ -57,6 +59,8 @@ struct SharedResources {
   DecodeLimiter decode_limiter;
   InFlightLimiter read_ahead_limiter{16 * kMiB, 500ms};
   InFlightLimiter hedge_limiter{8 * kMiB, 100ms};  // Also for decodes around a slow holder.
+  PopularityTable popularity;
+  ReadCoalescer read_coalescer;
   SliceCache slice_cache{options.cache_memory_bytes};
   BlockingPool compute_pool{kComputeThreadsPerWorker * static_cast<int>(worker_executors.size())};
   std::atomic<uint64_t> uploading_bytes = 0;  // The declared sizes of the writes in progress.

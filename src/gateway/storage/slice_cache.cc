@@ -1,30 +1,17 @@
 #include "gateway/storage/slice_cache.h"
 
 #include <algorithm>
-#include <functional>
 #include <vector>
 
 namespace stripeline::gateway {
 namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 320;
-// Counts halve at this interval, so an object is popular from about one request a second.
-constexpr Duration kDecayInterval = 4s;
-constexpr int kPopularRequestCount = 8;
 
 }  // namespace
 
-bool SliceCache::CountRequest(std::string_view key, TimePoint now) {
-  if (capacity_bytes_ == 0) return false;
-  const size_t hash = std::hash<std::string_view>()(key);
-  const std::scoped_lock lock(mutex_);
-  if (now >= next_decay_time_) {
-    if (now >= next_decay_time_ + kDecayInterval) request_counts_.clear();
-    for (auto& [unused, count] : request_counts_) count /= 2;
-    absl::erase_if(request_counts_, [](const auto& entry) { return entry.second == 0; });
-    next_decay_time_ = now + kDecayInterval;
-  }
-  return ++request_counts_[hash] >= kPopularRequestCount;
+bool SliceCache::CanHold(uint64_t length) const {
+  return length + kEntryOverheadBytes <= capacity_bytes_;
 }
 
 std::optional<SliceCache::Entries::iterator> SliceCache::FindNextEntry(const std::string& block_id,
@@ -55,7 +42,7 @@ std::optional<ByteBuffer> SliceCache::Find(const std::string& block_id, uint64_t
 }
 
 void SliceCache::Insert(const std::string& block_id, uint64_t offset, std::string_view bytes) {
-  if (bytes.size() + kEntryOverheadBytes > capacity_bytes_) return;
+  if (!CanHold(bytes.size())) return;
   const uint64_t end = offset + bytes.size();
   const std::scoped_lock lock(mutex_);
   for (uint64_t next = offset; next < end;) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <list>
@@ -12,19 +11,17 @@
 #include <utility>
 
 #include "base/byte_buffer.h"
-#include "base/clock.h"
 
 namespace stripeline::gateway {
 
-// The most recently read ranges of popular archived objects, each of which has only one disk.
+// The most recently read ranges of the objects that PopularityTable selects.
 // Written bytes are immutable and block IDs are never reused, so an entry cannot become stale.
 // Thread-safe.
 class SliceCache {
  public:
   explicit SliceCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // Counts a request for the object `key`, and returns whether that is popular.
-  bool CountRequest(std::string_view key, TimePoint now);
+  bool CanHold(uint64_t length) const;
 
   // Returns the range if the cached ones cover it, however it was read.
   std::optional<ByteBuffer> Find(const std::string& block_id, uint64_t offset, uint64_t length);
@@ -48,8 +45,6 @@ class SliceCache {
   uint64_t used_bytes_ = 0;
   Entries entries_;  // Disjoint; least recently used first.
   absl::btree_map<Key, Entries::iterator> positions_;
-  absl::flat_hash_map<size_t, int> request_counts_;  // By the key's hash.
-  TimePoint next_decay_time_;
 };
 
 }  // namespace stripeline::gateway

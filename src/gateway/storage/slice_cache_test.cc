@@ -29,15 +29,5 @@ TEST(SliceCacheTest, JoinsOverlappingRangesAndMissesOnAGap) {
   EXPECT_FALSE(cache.Find("a", 7, 2));
 }
 
-TEST(SliceCacheTest, OnlyFrequentRequestsMakeAnObjectPopular) {
-  SliceCache cache(/*capacity_bytes=*/1);
-  for (int second = 0; second < 60; ++second) {
-    const TimePoint now = TimePoint() + std::chrono::seconds(second);
-    cache.CountRequest("popular", now);
-    EXPECT_EQ(cache.CountRequest("popular", now), second >= 3 && second != 4) << second;
-    if (second % 3 == 0) EXPECT_FALSE(cache.CountRequest("rare", now));
-  }
-}
-
 }  // namespace
 }  // namespace stripeline::gateway

@@ -45,6 +45,8 @@ constexpr Duration kDecodeLimitRetryDelay = 50ms;
 constexpr Duration kReadTimeout = 15s;
 // Nor does it fail within this time after the connection of a pending request delivered bytes.
 constexpr Duration kProgressTimeout = 5s;
+// A read that has waited this long for an equal one shares its timeout, and does not repeat it.
+constexpr Duration kMinSharedErrorWait = kReadTimeout / 2;
 // A request whose connection delivers nothing for this long is hedged whatever the limit.
 constexpr Duration kMaxSilence = 1s;
 // A read that lacks a hedge permit tries again after this fraction of its age.
@@ -641,6 +643,41 @@ Task<absl::StatusOr<ByteBuffer>> ReadHalves(Backend& backend,
   co_return JoinBuffers(*halves[0], *halves[1]);
 }
 
+Task<absl::StatusOr<ByteBuffer>> ReadFromNodes(Backend& backend,
+                                               std::shared_ptr<BlockLocation> location,
+                                               uint64_t offset, uint64_t length,
+                                               InFlightLimiter::Permit permit) {
+  if (length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)) {
+    return ReadHalves(backend, std::move(location), offset, length, std::move(permit));
+  }
+  return ReadWhole(backend, std::move(location), offset, length, std::move(permit));
+}
+
+Task<absl::StatusOr<ByteBuffer>> ReadThroughCache(Backend& backend,
+                                                  std::shared_ptr<BlockLocation> location,
+                                                  uint64_t offset, uint64_t length,
+                                                  InFlightLimiter::Permit permit) {
+  const std::string block_id = location->block.block_id();
+  if (auto cached = backend.slice_cache().Find(block_id, offset, length))
+    co_return *std::move(cached);
+  const ReadCoalescer::Range range(block_id, offset, length);
+  const auto waiter = backend.read_coalescer().JoinRead(range, backend.executor());
+  if (waiter != nullptr) {
+    permit.reset();  // Waiting takes no link time.
+    const TimePoint start_time = Clock::now();
+    co_await waiter->finished.Wait();
+    // An error after a short wait may predate this read.
+    if (waiter->bytes.ok() || (absl::IsUnavailable(waiter->bytes.status()) &&
+                               Clock::now() - start_time > kMinSharedErrorWait))
+      co_return std::move(waiter->bytes);
+  }
+  absl::StatusOr<ByteBuffer> bytes =
+      co_await ReadFromNodes(backend, std::move(location), offset, length, std::move(permit));
+  if (bytes.ok()) backend.slice_cache().Insert(block_id, offset, *bytes);
+  if (waiter == nullptr) backend.read_coalescer().FinishRead(range, bytes);
+  co_return bytes;
+}
+
 }  // namespace
 
 std::shared_ptr<BlockLocation> LocateUncommittedBlock(const proto::WrittenBlock& written) {
@@ -658,18 +695,9 @@ Task<absl::StatusOr<ByteBuffer>> ReadSlice(Backend& backend,
                                            std::shared_ptr<BlockLocation> location, uint64_t offset,
                                            uint64_t length,
                                            InFlightLimiter::Permit read_ahead_permit) {
-  if (location->is_cached) {
-    if (auto cached = backend.slice_cache().Find(location->block.block_id(), offset, length))
-      co_return *std::move(cached);
-  }
-  const auto read = length >= 2 * kChunkBytes && ShouldSplit(backend, location->block, length)
-                        ? ReadHalves
-                        : ReadWhole;
-  absl::StatusOr<ByteBuffer> bytes =
-      co_await read(backend, location, offset, length, std::move(read_ahead_permit));
-  if (bytes.ok() && location->is_cached)
-    backend.slice_cache().Insert(location->block.block_id(), offset, *bytes);
-  co_return bytes;
+  const auto read = location->is_cached ? ReadThroughCache : ReadFromNodes;
+  co_return co_await read(backend, std::move(location), offset, length,
+                          std::move(read_ahead_permit));
 }
 
 }  // namespace stripeline::gateway

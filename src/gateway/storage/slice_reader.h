@@ -15,7 +15,7 @@ namespace stripeline::gateway {
 struct BlockLocation {
   proto::BlockRecord block;
   std::optional<proto::StripeDetail> stripe;  // Looked up only once a read may have to decode.
-  bool is_cached = false;                     // Its reads use the slice cache.
+  bool is_cached = false;    // Its reads use the slice cache, and equal ones share a request.
   bool is_committed = true;  // If not, `meta` has no record of the block, and `block` is final.
   // `block` is an unconfirmed hint. An absent copy then ends a read with NotFound, unreported.
   bool is_speculative = false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <set>
@@ -34,7 +35,7 @@ constexpr double kUplinkRate = 1e9;
 // Piece i of one stripe is on node i. The fixture answers for `meta` and for all 14 nodes.
 class SliceReaderTest : public testing::Test {
  protected:
-  SliceReaderTest() {
+  explicit SliceReaderTest(uint64_t cache_bytes = 0) : cache_bytes_(cache_bytes) {
     cluster_.AddRack(kUplinkRate);
     for (NodeId node = 0; node < kStripePieceCount; ++node) {
       cluster_.AddNode(kNodeRate).Register<proto::ReadPieceRequest>(
@@ -131,6 +132,23 @@ class SliceReaderTest : public testing::Test {
     return {early_indexes, std::exchange(requested_indexes_, {})};
   }
 
+  // Runs `count` concurrent GETs of the replicated object of MakePage(0). Returns the number of
+  // requests that the nodes got.
+  size_t ReadConcurrently(size_t count) {
+    StartBackend();
+    const proto::LookupObjectResponse lookup = MakePage(0);
+    std::deque<ObjectReader> readers;
+    std::vector<Task<absl::StatusOr<ByteBuffer>>> reads;
+    while (reads.size() < count) {
+      reads.push_back(
+          readers.emplace_back(*backend_, lookup, 0, kChunkBytes, "bucket").ReadNextSlice());
+    }
+    for (const auto& bytes : loop_.Run(WhenAll(std::move(reads)))) {
+      EXPECT_EQ(bytes.value().view(), payloads_[0]);
+    }
+    return std::exchange(requested_indexes_, {}).size();
+  }
+
   void ExhaustDecodeLimit() {
     while (cluster_.shared().decode_limiter.CanDecode())
       cluster_.shared().decode_limiter.RecordDecode();
@@ -213,12 +231,28 @@ class SliceReaderTest : public testing::Test {
   std::vector<uint32_t> busy_us_;
   bool fails_next_read_ = false;
   std::set<NodeId> reported_nodes_;
-  FakeCluster cluster_{{.buffer_memory_bytes = kMiB, .cache_memory_bytes = 0},
+  const uint64_t cache_bytes_;
+  FakeCluster cluster_{{.buffer_memory_bytes = kMiB, .cache_memory_bytes = cache_bytes_},
                        std::bind_front(&SliceReaderTest::ServeMeta, this)};
   EventLoop& loop_ = cluster_.loop();
   proto::ClusterView& view_ = cluster_.view();
   Backend* backend_ = nullptr;
 };
+
+class CachedSliceReaderTest : public SliceReaderTest {
+ protected:
+  CachedSliceReaderTest() : SliceReaderTest(/*cache_bytes=*/kMiB) {}
+};
+
+TEST_F(CachedSliceReaderTest, ConcurrentReadsOfAReplicatedObjectShareOneRequestAndFillTheCache) {
+  EXPECT_EQ(ReadConcurrently(3), 3);
+  EXPECT_EQ(ReadConcurrently(100), 1);
+  EXPECT_EQ(ReadConcurrently(1), 0);
+}
+
+TEST_F(SliceReaderTest, WithoutACacheEveryConcurrentReadReachesANode) {
+  EXPECT_EQ(ReadConcurrently(10), 10);
+}
 
 TEST_F(SliceReaderTest, ReadsOnlyTheCopyIfItIsCheaperThanTenOtherPieces) {
   EXPECT_THAT(ReadFirstPiece(/*slowdown=*/9), ElementsAre(0));
