@@ -8,7 +8,6 @@
 
 #include "planning/plan_validator.h"
 #include "planning/planner.h"
-#include "scheduling/hedging.h"
 
 namespace stripeline {
 namespace {
@@ -139,6 +138,7 @@ bool BatchEngine::ClaimCommit(AttemptId id) {
   if (attempt == attempts_.end() || attempt->second.stripe == kNoStripe) return false;
   if (const auto rival_id = std::exchange(attempt->second.rival, std::nullopt)) {
     Attempt& rival = attempts_.at(*rival_id);
+    hedge_throttle_.RecordOutcome(/*has_hedge_won=*/id > *rival_id);
     rival.stripe = kNoStripe;
     rival.rival.reset();
     superseded_ids_.push_back(*rival_id);
@@ -343,8 +343,13 @@ void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_id
     if (attempt.stripe != kNoStripe && !attempt.rival && now >= attempt.next_hedge_time)
       ids.push_back(id);
   }
-  std::ranges::sort(ids);
+  std::erase_if(ids, [&](AttemptId id) { return transfers_.Find(id) == nullptr; });
+  // The most overdue first.
+  std::ranges::sort(ids, {}, [&](AttemptId id) {
+    return std::pair(transfers_.GetProgress(id).GetRemainingFraction(now), id);
+  });
   for (const AttemptId id : ids) {
+    if (extra_attempt_count_ >= hedge_throttle_.GetLimit(full_attempt_count_)) break;
     Attempt& attempt = attempts_.at(id);
     attempt.next_hedge_time = now + kHedgeRetryInterval;
     if (attempts_.size() >= options_.max_attempts_in_flight ||

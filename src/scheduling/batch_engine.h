@@ -15,6 +15,7 @@
 #include "scheduling/batch_types.h"
 #include "scheduling/broken_flow_tracker.h"
 #include "scheduling/candidate_pool.h"
+#include "scheduling/hedging.h"
 #include "scheduling/link_pricer.h"
 #include "scheduling/node_tracker.h"
 #include "scheduling/slowdown_estimator.h"
@@ -169,6 +170,7 @@ class BatchEngine {
   size_t extra_attempt_count_ = 0;         // The superseded ones, and one of each two rivals.
   size_t full_attempt_count_ = 0;          // When the last stripe was admitted.
   std::vector<AttemptId> superseded_ids_;  // Since the last Poll().
+  HedgeThrottle hedge_throttle_;
 
   BatchProgress progress_;               // Only the counts of attempts and stripes.
   std::vector<double> completed_bytes_;  // By LinkId.

@@ -24,20 +24,26 @@ constexpr Duration kStep = 50ms;
 constexpr size_t kStepsPerWindow = 20;
 constexpr uint32_t kBlockLength = 256 * kKiB;
 
+std::vector<Block> PlaceBlocks(const Topology& topology, size_t block_count,
+                               uint8_t group_count = 1) {
+  const ReplicaPlacer placer(topology, {});
+  std::vector<Block> blocks;
+  blocks.reserve(block_count);
+  for (uint64_t seed = 0; seed < block_count; ++seed) {
+    blocks.push_back({.length = kBlockLength,
+                      .holders = *placer.ChooseReplicas(seed, 1),
+                      .group = static_cast<uint8_t>(seed % group_count)});
+  }
+  return blocks;
+}
+
 // Carries out an engine's decisions in fixed steps, and checks the bytes that wire_cost.h allows
 // the senders against the cap in every 1 s window.
 class EngineDriver {
  public:
   EngineDriver(size_t block_count, const EngineOptions& options = {},
                uint64_t free_bytes = kUnlimitedBytes, uint8_t group_count = 1) {
-    const ReplicaPlacer placer(topology, {});
-    std::vector<Block> blocks;
-    blocks.reserve(block_count);
-    for (uint64_t seed = 0; seed < block_count; ++seed) {
-      blocks.push_back({.length = kBlockLength,
-                        .holders = *placer.ChooseReplicas(seed, 1),
-                        .group = static_cast<uint8_t>(seed % group_count)});
-    }
+    const std::vector<Block> blocks = PlaceBlocks(topology, block_count, group_count);
     for (NodeId node = 0; node < topology.node_count(); ++node) {
       topology.SetNodeState(node, {.free_bytes = free_bytes});
     }
@@ -90,6 +96,8 @@ class EngineDriver {
   std::multiset<BlockIndex> archived_blocks;
   double peak_cap_ratio = 0;
   double max_stripes_per_s = kUnlimitedRate;  // Of all attempts together.
+  // By RackId, if not empty: the plans per second of a rack's processors, which its attempts share.
+  std::vector<double> rack_speeds;
   // Of an attempt's granted rates.
   std::function<double(const Admission&)> get_delivered_fraction = [](const Admission&) {
     return 1.0;
@@ -194,13 +202,29 @@ class EngineDriver {
     }
   }
 
+  std::set<RackId> ListLimitedRacks(const Admission& admission) const {
+    std::set<RackId> racks;
+    if (rack_speeds.empty()) return racks;
+    for (const GrantedFlow& flow : admission.flows)
+      racks.insert(topology.rack_of(flow.flow.source));
+    return racks;
+  }
+
   void AdvanceAttempts() {
     double total_speed = 0;
     for (const auto& [id, running] : running_) total_speed += GetSpeed(running.admission);
     const double step_s = ToSeconds(kStep) * std::min(1.0, max_stripes_per_s / total_speed);
+    std::vector<int> attempt_counts(topology.rack_count());
+    for (const auto& [id, running] : running_) {
+      for (const RackId rack : ListLimitedRacks(running.admission)) ++attempt_counts[rack];
+    }
     for (auto& [id, running] : running_) {
       auto& [admission, remaining_fraction] = running;
-      remaining_fraction -= get_delivered_fraction(admission) * GetSpeed(admission) * step_s;
+      double speed = get_delivered_fraction(admission) * GetSpeed(admission);
+      for (const RackId rack : ListLimitedRacks(admission)) {
+        speed = std::min(speed, rack_speeds[rack] / attempt_counts[rack]);
+      }
+      remaining_fraction -= speed * step_s;
       if (remaining_fraction > 0) continue;
       if (should_fail(admission)) {
         engine->FailAttempt(admission.attempt, {.cause = "injected failure"}, now);
@@ -577,6 +601,34 @@ TEST(BatchEngineTest, AdmitsByTheAchievedRateAndStartsNoHedgesWhileMachinesLimit
   EXPECT_LT(ToSeconds(driver.now - TimePoint()), 1.1 * kStripeCount / kMaxStripesPerSecond);
   EXPECT_LT(driver.admissions.size(), kStripeCount + 10);
   EXPECT_LE(driver.peak_cap_ratio, 1);
+}
+
+TEST(BatchEngineTest, FewHedgesStartWhileTheProcessorsOfSomeRacksLimitTheBatch) {
+  constexpr size_t kStripeCount = 1200;
+  constexpr int kRackCount = 16;
+  EngineDriver driver(/*block_count=*/1);
+  driver.topology = *BuildTopology(
+      {{.count = kRackCount, .nodes_per_rack = 8, .node_rate = 1e9, .uplink_rate = 80e6}});
+  driver.engine =
+      *BatchEngine::Create(driver.topology, PlaceBlocks(driver.topology, 10 * kStripeCount), {});
+  for (int rack = 0; rack < kRackCount; ++rack) {
+    const double rank = rack / (kRackCount - 1.0);
+    driver.rack_speeds.push_back(100 - (60 * rank * rank));
+  }
+  driver.RunFor(1h);
+  EXPECT_EQ(driver.engine->GetProgress().committed_stripes, kStripeCount);
+  // Without HedgeThrottle, 13% of the stripes get a hedge.
+  EXPECT_LT(driver.admissions.size(), 1.05 * kStripeCount);
+}
+
+TEST(HedgeThrottleTest, LostHedgesLowerTheLimitToOneAndWinningOnesRestoreIt) {
+  HedgeThrottle throttle;
+  throttle.RecordOutcome(/*has_hedge_won=*/true);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 6);
+  for (int index = 0; index < 7; ++index) throttle.RecordOutcome(/*has_hedge_won=*/false);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 1);
+  for (int index = 0; index < 4; ++index) throttle.RecordOutcome(/*has_hedge_won=*/true);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 3);
 }
 
 // Runs a batch in which the first attempt hardly advances. `hedge_fails` makes its rivals fail.

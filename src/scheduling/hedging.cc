@@ -11,6 +11,9 @@ namespace {
 // The time that a hedge must be expected to save. See journal/slow-machines.md.
 constexpr Duration kMinSavedTime = 500ms;
 constexpr double kUsedRateFraction = 0.75;
+// Until hedges lose, this many may run, and one more for each kAttemptsPerHedge attempts.
+constexpr size_t kBaseHedgeCount = 4;
+constexpr size_t kAttemptsPerHedge = 32;
 
 std::vector<NodeId> ListActiveNodes(const Transfer& transfer) {
   std::vector<NodeId> nodes;
@@ -78,6 +81,19 @@ std::unique_ptr<Candidate> PlanHedge(const BatchContext& context, CandidatePool&
     }
   }
   return nullptr;
+}
+
+void HedgeThrottle::RecordOutcome(bool has_hedge_won) {
+  if (!has_hedge_won) {
+    ++lost_count_;
+  } else if (lost_count_ > 0) {
+    --lost_count_;
+  }
+}
+
+size_t HedgeThrottle::GetLimit(size_t attempt_count) const {
+  const size_t max_count = kBaseHedgeCount + (attempt_count / kAttemptsPerHedge);
+  return max_count - std::min(lost_count_, max_count - 1);
 }
 
 }  // namespace stripeline
