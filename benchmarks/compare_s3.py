@@ -168,13 +168,16 @@ class Benchmark:
 
 
 @contextlib.contextmanager
-def run_stripeline(directory: Path, is_https: bool) -> Iterator[tuple[Cluster, S3Server]]:
+def run_stripeline(
+    directory: Path, is_https: bool, pack_objects: bool = True
+) -> Iterator[tuple[Cluster, S3Server]]:
     cluster = Cluster(
         directory,
         rack_count=RACK_COUNT,
         nodes_per_rack=NODES_PER_RACK,
         node_link="25Gbit/s",
         uplink="100Gbit/s",
+        pack_objects=pack_objects,
         settings=f"{SETTINGS}plain_http = {json.dumps(not is_https)}",
     )
 

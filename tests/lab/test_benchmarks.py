@@ -34,6 +34,7 @@ RUNS = {
     f"compare_strategies.py scenario.toml --seed-count 1 --binary {BINARY_DIRECTORY}/stripeline": (
         r"\| scenario \|"
     ),
+    "decoded_stream.py --block-mib 1 --runs 1": '"row": "decoded-block"',
     "disk_benchmark --directory disk --piece-count 2 --piece-bytes 300000 --phase-s 0.2": (
         "during: reads=[1-9]"
     ),
@@ -43,6 +44,7 @@ RUNS = {
     "frozen_node.py --objects=100": '"operation": "put"',
     "group_listings.py --groups 2 --objects 1100 --rounds 1": '"groups": 2, "page_ms"',
     "group_outage.py --seconds 1": r'"group": 2, "method": "PUT", "count": [1-9]',
+    "hard_traffic.py prefix --scale 0.0002": '"row": "list the empty prefix"',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
     "lifecycle.py --objects 300 --idle-s 0.1": "backfill, expire and release",
     "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',
@@ -91,7 +93,9 @@ def test_benchmark_measures_something(
     capfd: pytest.CaptureFixture[str],
 ) -> None:
     name, arguments = command.split(maxsplit=1)
-    if name == "hung_disk.py" and not os.access("/dev/fuse", os.R_OK | os.W_OK):
+    if name in ("hung_disk.py", "hard_traffic.py") and not os.access(
+        "/dev/fuse", os.R_OK | os.W_OK
+    ):
         pytest.skip("this user cannot use FUSE, as in an unprivileged container")
     program = shlex.quote(str((BENCHMARK_DIRECTORY if "." in name else BINARY_DIRECTORY) / name))
     if name.endswith(".py"):
