@@ -31,7 +31,8 @@ def test_downloads_share_the_link(
     object_bytes: int,
     is_archived: bool,
 ) -> None:
-    cluster = start_namespace_cluster(rack_count=5, nodes_per_rack=3)
+    # With a cache, the downloads of one object would share their reads.
+    cluster = start_namespace_cluster(rack_count=5, nodes_per_rack=3, settings="cache_memory = 0")
     client = RawS3Client(cluster)
     bodies = [os.urandom(object_bytes) for _ in range(OBJECT_COUNT)]
     for index, body in enumerate(bodies):

@@ -30,9 +30,9 @@ def choose_lost_pieces(stripes: list[Record]) -> tuple[set[str], str, str]:
 
 
 def test_decodable_object_is_read(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(
-        rack_count=7, nodes_per_rack=3, settings="[gateway]\nthreads = 8", pack_objects=False
-    )
+    # With a cache, the GETs of one object would share one read.
+    settings = "[gateway]\nthreads = 8\ncache_memory = 0"
+    cluster = start_cluster(rack_count=7, nodes_per_rack=3, settings=settings, pack_objects=False)
     s3 = cluster.create_s3_client()
     objects = {f"photo-{index}": os.urandom(MIB) for index in range(60)}
     for key, body in objects.items():
@@ -51,7 +51,7 @@ def test_decodable_object_is_read(start_cluster: Callable[..., Cluster]) -> None
             client.send_request("GET", f"/{BUCKET}/{unreadable_key}")
 
     def read_decodable_object(index: int) -> bytes:
-        time.sleep(4 + index)  # Too few requests for the cache.
+        time.sleep(4 + index)
         return s3.get_object(Bucket=BUCKET, Key=decodable_key)["Body"].read()
 
     with ThreadPoolExecutor(CLIENT_COUNT + READ_COUNT) as pool:

@@ -22,7 +22,9 @@ ABANDONED_GET_COUNT = 5
 def test_healthy_download_reads_ahead(
     start_cluster: Callable[..., Cluster], is_unreadable: bool
 ) -> None:
-    cluster = start_cluster(rack_count=3, nodes_per_rack=3, pack_objects=False)
+    # With a cache, the abandoned GETs would share their reads.
+    settings = "[gateway]\ncache_memory = 0"
+    cluster = start_cluster(rack_count=3, nodes_per_rack=3, settings=settings, pack_objects=False)
     client = RawS3Client(cluster)
     body = os.urandom(OBJECT_BYTES)
     for index in range(10):
