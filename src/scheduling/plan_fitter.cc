@@ -37,6 +37,10 @@ PieceOccupancy GetOtherPieces(const Topology& topology, const Candidate& candida
 void PlanFitter::RefreshOpenRacks() {
   const Topology& topology = *context_.topology;
   added_rate_indexes_.resize(topology.link_id_limit());
+  // While slow racks fill, each stripe has a piece there that decodes skip, so they cannot also
+  // skip a parity. See journal/slow-rack-fill.md.
+  may_scatter_ = !context_.options->keeps_rack_margin.value_or(false) ||
+                 ComputeSlowPieceTarget(topology) < kFreeScatteredPieceCount;
   open_racks_.clear();
   for (RackId rack = 0; rack < topology.rack_count(); ++rack) {
     if (context_.transfers->HasUnreservedRate(GetUplinkIn(rack)) &&
@@ -173,7 +177,6 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
   const RackId planned_rack = topology.rack_of(flow.destination);
   std::optional<PieceOccupancy> occupancy;
   std::optional<StripeLayout> layout;
-  bool may_scatter = true;
   // The racks of the kept replicas come first: there the parity does not scatter the stripe.
   absl::InlinedVector<RackId, kStripeBlockCount + kMaxRackSampleCount> racks;
   for (const KeptReplica& kept : candidate.plan.kept) {
@@ -189,17 +192,13 @@ PlanFitter::Path PlanFitter::FindCheaperDestination(const Candidate& candidate, 
     if (!occupancy) {
       occupancy = GetOtherPieces(topology, candidate, flow, fit);
       layout.emplace(topology, occupancy->nodes());
-      // While slow racks fill, each stripe has a piece there that decodes skip, so they cannot also
-      // skip a parity. See journal/slow-rack-fill.md.
-      may_scatter = !context_.options->keeps_rack_margin.value_or(false) ||
-                    ComputeSlowPieceTarget(topology) < kFreeScatteredPieceCount;
     }
     if (occupancy->HasParity(rack) ||
         occupancy->CountPieces(rack) >= context_.options->striping.max_pieces_per_rack) {
       continue;
     }
     if (!layout->IsAsGoodAs(rack, planned_rack)) {
-      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack || !may_scatter) continue;
+      if (occupancy->CountPieces(rack) >= kPreferredPiecesPerRack || !may_scatter_) continue;
       to_rack.surcharge += kScatteringSurcharge * empty.rate * context_.pricer->mean_price();
     }
     const std::vector<NodeId>& nodes = topology.nodes_in_rack(rack);

@@ -77,6 +77,7 @@ class PlanFitter {
 
   BatchContext context_;
   std::vector<RackId> open_racks_;  // Their incoming uplinks have unreserved capacity.
+  bool may_scatter_ = true;         // Whether a parity may make its stripe's repairs dearer.
   SeededRandom random_{0};
   // Of the current FitCandidate() call.
   FitLimits limits_;
