@@ -35,6 +35,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [Who owns the share](share-owner.md)
 - [Control traffic](control-traffic.md)
 - [The model](model.md)
+- [A night of 75 million blocks in the model](model-shards.md)
 - [Slow machines](slow-machines.md)
 - [Forecasting a whole night from a sample](forecast-sampling.md)
 - [A year in the model](timeline.md)

@@ -26,6 +26,7 @@ struct SimulateOptions {
   std::string window;
   std::string read_rate;
   std::optional<uint64_t> seed;
+  std::optional<size_t> shard_count;
   bool is_json = false;
 };
 
@@ -114,9 +115,9 @@ absl::Status Simulate(const SimulateOptions& options) {
   if (!options.placement_path.empty()) {
     RETURN_IF_ERROR(WritePlacement(scenario, options.placement_path));
   }
-  ASSIGN_OR_RETURN(const nlohmann::json report, scenario.timeline
-                                                    ? SimulateTimeline(scenario, strategy)
-                                                    : SimulateScenario(scenario, strategy));
+  ASSIGN_OR_RETURN(const nlohmann::json report,
+                   scenario.timeline ? SimulateTimeline(scenario, strategy)
+                                     : SimulateScenario(scenario, strategy, options.shard_count));
   if (options.is_json) {
     PrintJson(report);
   } else if (scenario.timeline) {
@@ -146,6 +147,10 @@ void DefineSimulate(CLI::App& root) {
   command->add_option("--placement", options->placement_path,
                       "File for one line per cold block: its length and its replicas' racks");
   command->add_option("--seed", options->seed, "Replaces the scenario's seed");
+  command
+      ->add_option("--shards", options->shard_count,
+                   "Parts of the batch that are modelled in parallel (default: by its size)")
+      ->check(CLI::Range(1, 64));
   command->add_flag("--json", options->is_json, "Print the report");
   SetAction(*command, [options] { return Simulate(*options); });
 }

@@ -15,6 +15,8 @@ namespace {
 // The latencies of the real processes, the same for every scenario. See journal/model.md.
 constexpr Duration kJobStartLatency = 300ms;
 constexpr Duration kPlanningTimePerBlock = 3us;
+// A job waits only for its first segment, and prepares the others while stripes run.
+constexpr size_t kMaxFirstSegmentBlockCount = 2'000'000;
 constexpr Duration kDispatchLatency = 30ms;
 constexpr Duration kConfirmationLatency = 5ms;
 // From the end of one flow to the first byte of a held one: a report, a rate and a handshake.
@@ -49,6 +51,7 @@ bool IsInLocalChain(const Topology& topology, std::span<const ModelFlow> flows, 
 }  // namespace
 
 Duration GetPlanningTime(size_t block_count) {
+  block_count = std::min(block_count, kMaxFirstSegmentBlockCount);
   return kJobStartLatency + (kPlanningTimePerBlock * static_cast<int64_t>(block_count));
 }
 

@@ -22,8 +22,8 @@
 
 namespace stripeline {
 
-// About ten minutes of CPU time and 3 GB of memory.
-inline constexpr size_t kMaxModelBlockCount = 40'000'000;
+// About two hours of CPU time, on 16 threads, and 8 GB of memory.
+inline constexpr size_t kMaxModelBlockCount = 100'000'000;
 // What one leader and its metadata service commit and reclaim, whatever the links; see
 // docs/performance.md.
 inline constexpr double kMaxStripesPerSecond = 600;

@@ -38,6 +38,16 @@ void LayoutSummary::AddPlan(const Plan& plan, const Topology& topology) {
   ++shape_counts_[shape];
 }
 
+void LayoutSummary::AddSummary(const LayoutSummary& other) {
+  stripe_count_ += other.stripe_count_;
+  rack_count_ += other.rack_count_;
+  scattered_piece_count_ += other.scattered_piece_count_;
+  slow_rack_piece_count_ += other.slow_rack_piece_count_;
+  slowed_block_count_ += other.slowed_block_count_;
+  no_margin_stripe_count_ += other.no_margin_stripe_count_;
+  for (const auto& [shape, count] : other.shape_counts_) shape_counts_[shape] += count;
+}
+
 nlohmann::json LayoutSummary::ConvertToJson() const {
   const auto get_mean = [&](uint64_t count) {
     return static_cast<double>(count) / static_cast<double>(std::max<uint64_t>(stripe_count_, 1));

@@ -17,6 +17,7 @@ StripePieces GetPlannedPieces(const Plan& plan);
 class LayoutSummary {
  public:
   void AddPlan(const Plan& plan, const Topology& topology);
+  void AddSummary(const LayoutSummary& other);
 
   // Returns the report's `layouts`.
   nlohmann::json ConvertToJson() const;

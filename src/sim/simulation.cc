@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -12,6 +13,7 @@
 #include "sim/layout_summary.h"
 #include "sim/rebuild_model.h"
 #include "sim/scenario_events.h"
+#include "sim/shards.h"
 #include "sim/workload.h"
 
 namespace stripeline {
@@ -94,31 +96,88 @@ void AddWindowFields(const Forecast& forecast, json& report) {
   }
 }
 
-json FormatFaults(const std::vector<FiredFault>& fired_faults) {
+json FormatFaults(const std::vector<FiredFault>& fired_faults, size_t shard_count) {
   json faults = json::array();
   for (const FiredFault& fault : fired_faults) {
-    faults.push_back({{"at_s", ToSeconds(fault.time)},
+    faults.push_back({{"at_s", ToSeconds(fault.time) * static_cast<double>(shard_count)},
                       {"kind", GetFaultKindName(fault.kind)},
                       {"targets", fault.targets}});
   }
   return faults;
 }
 
+struct ShardRun {
+  ModelResult result;
+  Topology topology;  // At the end.
+  LayoutSummary layouts;
+  std::vector<FiredFault> fired_faults;
+  // Both are empty unless the scenario has a permanent loss.
+  std::vector<StripePieces> stripes;
+  std::vector<Block> blocks;
+};
+
+absl::StatusOr<ShardRun> RunShard(const Scenario& scenario, Strategy strategy, Workload workload) {
+  ASSIGN_OR_RETURN(const EngineOptions options, GetEngineOptions(scenario, strategy));
+  ASSIGN_OR_RETURN(const auto model,
+                   FlowModel::Create(workload.topology, std::move(workload.cold_blocks),
+                                     workload.SumCustomerRates(), options));
+  ShardRun run;
+  RETURN_IF_ERROR(ScheduleScenarioEvents(scenario, workload.read_rates, workload.write_rates,
+                                         *model, run.fired_faults));
+  const bool has_loss = std::ranges::any_of(scenario.faults, IsPermanentLoss);
+  model->SetCommitObserver([&](const Admission& admission) {
+    run.layouts.AddPlan(admission.plan, workload.topology);
+    if (has_loss) run.stripes.push_back(GetPlannedPieces(admission.plan));
+  });
+  ASSIGN_OR_RETURN(run.result, model->Run(scenario.archive.window));
+  if (has_loss) {
+    FireRemainingLosses(scenario, *model, run.fired_faults);
+    run.blocks.assign(model->blocks().begin(), model->blocks().end());
+  }
+  run.topology = model->topology();
+  return run;
+}
+
+absl::StatusOr<std::vector<ShardRun>> RunShards(const Scenario& scenario, Strategy strategy,
+                                                const Workload& workload, size_t shard_count) {
+  const Scenario shard_scenario = MakeShardScenario(scenario, shard_count);
+  std::vector<std::future<absl::StatusOr<ShardRun>>> futures;
+  futures.reserve(shard_count);
+  for (size_t index = 0; index < shard_count; ++index) {
+    futures.push_back(std::async(std::launch::async, [&, index] {
+      return RunShard(shard_scenario, strategy, MakeShardWorkload(workload, index, shard_count));
+    }));
+  }
+  std::vector<ShardRun> runs;
+  for (auto& future : futures) {
+    ASSIGN_OR_RETURN(runs.emplace_back(), future.get());
+  }
+  return runs;
+}
+
 // The hot blocks are placed like the cold ones, so those stand for them.
-absl::Status AddRebuildFields(const Scenario& scenario, std::span<const FiredFault> fired_faults,
-                              std::span<const Block> blocks, RebuildRequest request, json& report) {
+absl::Status AddRebuildFields(const Scenario& scenario, const Workload& workload,
+                              std::span<const ShardRun> runs, json& report) {
+  RebuildRequest request{
+      .topology = workload.topology,
+      .customer_rates = workload.SumCustomerRates(),
+      .max_pieces_per_rack = static_cast<int>(scenario.archive.max_pieces_per_rack),
+      .seed = scenario.seed};
   Topology& topology = request.topology;
-  for (const FiredFault& fault : fired_faults) {
+  for (const FiredFault& fault : runs.front().fired_faults) {
     for (const NodeId node : fault.lost_nodes) topology.SetNodeState(node, {.alive = false});
   }
   const auto is_lost = [&](NodeId node) {
     return node != kNoNode && !topology.node_state(node).alive;
   };
-  std::erase_if(request.stripes, [&](const StripePieces& pieces) {
-    return std::ranges::none_of(pieces, is_lost, &StripePiece::node);
-  });
-  for (const Block& block : blocks) {
-    if (std::ranges::any_of(block.holders, is_lost)) request.replicated_blocks.push_back(block);
+  for (const ShardRun& run : runs) {
+    for (const StripePieces& pieces : run.stripes) {
+      if (std::ranges::any_of(pieces, is_lost, &StripePiece::node))
+        request.stripes.push_back(pieces);
+    }
+    for (const Block& block : run.blocks) {
+      if (std::ranges::any_of(block.holders, is_lost)) request.replicated_blocks.push_back(block);
+    }
   }
   request.replicated_block_weight =
       static_cast<double>(scenario.data.hot_bytes) /
@@ -136,52 +195,44 @@ absl::Status AddRebuildFields(const Scenario& scenario, std::span<const FiredFau
 
 }  // namespace
 
-absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy) {
+absl::StatusOr<json> SimulateScenario(const Scenario& scenario, Strategy strategy,
+                                      std::optional<size_t> shard_count) {
   ASSIGN_OR_RETURN(const EngineOptions options, GetEngineOptions(scenario, strategy));
-  const StripingOptions& striping = options.batch.striping;
-
-  ASSIGN_OR_RETURN(Workload workload, GenerateWorkload(scenario));
-  ASSIGN_OR_RETURN(const BatchBounds bounds,
-                   ComputeBatchBounds(workload.topology, workload.cold_blocks, striping));
+  ASSIGN_OR_RETURN(const Workload workload, GenerateWorkload(scenario));
+  ASSIGN_OR_RETURN(
+      const BatchBounds bounds,
+      ComputeBatchBounds(workload.topology, workload.cold_blocks, options.batch.striping));
   json report = {{"bound_s", bounds.uplink_s}};
   if (bounds.node_link_s) report["node_link_bound_s"] = *bounds.node_link_s;
-  const Topology initial_topology = workload.topology;
-  const std::vector<double> customer_rates = workload.SumCustomerRates();
-  ASSIGN_OR_RETURN(const auto model,
-                   FlowModel::Create(std::move(workload.topology), std::move(workload.cold_blocks),
-                                     customer_rates, options));
-  std::vector<FiredFault> fired_faults;
-  RETURN_IF_ERROR(ScheduleScenarioEvents(scenario, workload.read_rates, workload.write_rates,
-                                         *model, fired_faults));
-  const bool has_loss = std::ranges::any_of(scenario.faults, IsPermanentLoss);
-  LayoutSummary layouts;
-  RebuildRequest rebuild{.topology = initial_topology,
-                         .customer_rates = customer_rates,
-                         .max_pieces_per_rack = striping.max_pieces_per_rack,
-                         .seed = scenario.seed};
-  model->SetCommitObserver([&](const Admission& admission) {
-    layouts.AddPlan(admission.plan, initial_topology);
-    if (has_loss) rebuild.stripes.push_back(GetPlannedPieces(admission.plan));
-  });
-  ASSIGN_OR_RETURN(const ModelResult result, model->Run(scenario.archive.window));
-  if (has_loss) {
-    FireRemainingLosses(scenario, *model, fired_faults);
-    RETURN_IF_ERROR(
-        AddRebuildFields(scenario, fired_faults, model->blocks(), std::move(rebuild), report));
-  }
 
-  const Forecast forecast = SummarizeRun(result, model->topology(), scenario.archive.window);
+  if (!shard_count)
+    shard_count = ChooseShardCount(workload.cold_blocks.size(), workload.topology.rack_count());
+  ASSIGN_OR_RETURN(std::vector<ShardRun> runs,
+                   RunShards(scenario, strategy, workload, *shard_count));
+  if (std::ranges::any_of(scenario.faults, IsPermanentLoss))
+    RETURN_IF_ERROR(AddRebuildFields(scenario, workload, runs, report));
+  LayoutSummary layouts;
+  std::vector<ModelResult> results;
+  for (ShardRun& run : runs) {
+    layouts.AddSummary(run.layouts);
+    results.push_back(std::move(run.result));
+  }
+  const ModelResult result = MergeShardResults(std::move(results));
+
+  const Topology& final_topology = runs.front().topology;
+  const Forecast forecast = SummarizeRun(result, final_topology, scenario.archive.window);
+  report["shards"] = runs.size();
   report["scenario"] = scenario.name;
   report["seed"] = scenario.seed;
   report["strategy"] = GetStrategyName(strategy);
   report["bottleneck_links"] = forecast.bottleneck_links;
-  report["faults_fired"] = FormatFaults(fired_faults);
+  report["faults_fired"] = FormatFaults(runs.front().fired_faults, runs.size());
   report["time_breakdown"] = MakeTimeBreakdown(result, bounds, scenario.archive.window);
   report["layouts"] = layouts.ConvertToJson();
   AddRunFields(result, report);
-  AddUplinkUse(result, model->topology(), report);
-  if (initial_topology.total_cap(LinkKind::kDisk) > 0)
-    AddDiskFields(result, initial_topology, report);
+  AddUplinkUse(result, final_topology, report);
+  if (workload.topology.total_cap(LinkKind::kDisk) > 0)
+    AddDiskFields(result, workload.topology, report);
   if (scenario.archive.window) AddWindowFields(forecast, report);
   return report;
 }

@@ -63,6 +63,32 @@ TEST(SimulationTest, TheStripeRateLimitsSmallBlocksOnFastLinks) {
   EXPECT_TRUE(report["required_shares"].empty());
 }
 
+TEST(SimulationTest, ShardsAddUpToTheWholeBatch) {
+  Scenario scenario = MakeScenario(
+      "window = '60s'\n[[faults]]\nat_s=90\nkind='partition'\ntarget='rack:r2'\nduration_s=12");
+  scenario.data.cold_bytes *= 4;
+  const json whole = Simulate(scenario);
+  const json sharded = SimulateScenario(scenario, Strategy::kAuto, 3).value();
+  EXPECT_EQ(whole["shards"], 1);
+  EXPECT_EQ(sharded["shards"], 3);
+  for (const char* key : {"cold_bytes", "archived_bytes", "freed_bytes", "bound_s", "faults_fired",
+                          "promise_violations", "window_met"}) {
+    EXPECT_EQ(sharded[key], whole[key]) << key;
+  }
+  for (const char* key : {"crossings_per_stripe", "archived_bytes_at_window_end"}) {
+    EXPECT_NEAR(sharded[key].get<double>() / whole[key].get<double>(), 1, 0.15) << key;
+  }
+  // Each shard has a start and a tail of its own, which are a large part of a batch this small.
+  EXPECT_GT(sharded["elapsed_s"], whole["elapsed_s"]);
+  EXPECT_LT(sharded["elapsed_s"], 1.3 * whole["elapsed_s"].get<double>());
+  double explained_s = 0;
+  for (const json& cause : sharded["time_breakdown"]["limited_by"]) {
+    explained_s += cause["seconds"].get<double>();
+  }
+  EXPECT_NEAR(explained_s, sharded["elapsed_s"], 0.1);
+  EXPECT_EQ(SimulateScenario(scenario, Strategy::kAuto, 3).value(), sharded);
+}
+
 TEST(ScenarioTest, NamesTheLineAndCauseOfBadInput) {
   const auto get_error = [](const char* from, const char* to) {
     const std::string text = absl::StrReplaceAll(kScenario, {{from, to}});

@@ -1,0 +1,1 @@
+# A night of 75 million blocks in the model
