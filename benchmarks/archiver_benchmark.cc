@@ -2,7 +2,7 @@
 // archiver_scale.sh for the sequence of commands.
 //
 // The archiver must run on this machine. The cluster is of no other use afterwards. rack_loss.py
-// uses `load` and `stubs`.
+// uses `load`, `stubs`, `gateways` and `job --without-stubs`.
 
 #include <sys/wait.h>
 
@@ -17,6 +17,7 @@
 #include "benchmarks/archiver_benchmark/job_measurement.h"
 #include "benchmarks/archiver_benchmark/metadata_loader.h"
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
+#include "benchmarks/view_follower.h"
 
 namespace stripeline::benchmarks {
 namespace {
@@ -30,6 +31,7 @@ struct Options {
   double orphan_fraction = 0;
   double writes_per_s = 1000;
   double lookups_per_s = 2000;
+  bool starts_stubs = true;
   double max_job_s = 3600;
   double settle_s = 5;  // Lets the nodes get their leases and the leader connect to them.
 };
@@ -52,12 +54,22 @@ Task<absl::StatusOr<nlohmann::json>> MeasureRestart(const ClusterConfig& config,
                            {"after", customers.Summarize(end, Clock::now())}};
 }
 
+// Returns only on an error.
+Task<absl::Status> RunGateways(Executor executor, const ClusterConfig& config, int count) {
+  CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
+  std::deque<ViewFollower> followers;
+  co_await StartViewFollowers(executor, tls, config, count, followers);
+  std::cout << "loaded\n" << std::flush;
+  while (true) co_await Sleep(1h);
+}
+
 // Exits the process after printing the result.
 Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config, Options options,
                                   bool is_restart) {
   CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
-  MetaClient meta(executor, tls, config);
-  ClusterViewWatcher watcher(executor, meta);
+  MetaGroups meta(executor, tls, config);
+  CO_RETURN_IF_ERROR(co_await meta.LoadSlotMap());
+  ClusterViewWatcher watcher(executor, meta.root());
   CO_RETURN_IF_ERROR(co_await watcher.Refresh());
   const NodeId node_count = watcher.topology().node_count();
   const NodeId restarted_count = is_restart ? options.restarted_node_count : 0;
@@ -68,8 +80,10 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
   const StubOptions running{.begin_node = restarted_count,
                             .end_node = node_count,
                             .orphan_fraction = options.orphan_fraction};
-  CO_RETURN_IF_ERROR(StartStubNodes(config, running));
-  CO_RETURN_IF_ERROR(co_await WaitForStubNodes(watcher, running));
+  if (options.starts_stubs) {
+    CO_RETURN_IF_ERROR(StartStubNodes(config, running));
+    CO_RETURN_IF_ERROR(co_await WaitForStubNodes(watcher, running));
+  }
   co_await Sleep(FromSeconds(options.settle_s));
   if (options.fsck_scope) {
     const auto report = co_await MeasureFsck(executor, tls, config, *options.fsck_scope);
@@ -79,7 +93,7 @@ Task<absl::Status> RunMeasurement(Executor executor, const ClusterConfig& config
 
   CustomerLoad customers(executor, meta, watcher);
   customers.StartWrites(options.writes_per_s);
-  if (is_restart) customers.StartLookups(options.lookups_per_s);
+  customers.StartLookups(options.lookups_per_s);
   ArchiverClient archiver(executor, tls, config);
   const absl::StatusOr<nlohmann::json> report = co_await (
       is_restart ? MeasureRestart(config, watcher, customers,
@@ -118,9 +132,12 @@ int main(int argument_count, char** arguments) {
   stubs->add_option("--end", stub_options.end_node);
   CLI::App* job = app.add_subcommand("job", "Archive the cold blocks");
   job->add_option("--seconds", options.max_job_s, "Stop measuring after this time");
+  job->add_flag("!--without-stubs", options.starts_stubs, "They are running already");
+  CLI::App* gateways = app.add_subcommand("gateways", "Follow the node table until killed");
+  int gateway_count = 1;
+  gateways->add_option("--count", gateway_count);
   CLI::App* restart = app.add_subcommand("restart", "Restart many nodes at once");
   restart->add_option("--nodes", options.restarted_node_count);
-  restart->add_option("--lookups-per-s", options.lookups_per_s);
   restart->add_option("--differing-prefixes", options.differing_prefix_count)
       ->check(CLI::Range(0, 256));
   CLI::App* fsck = app.add_subcommand("fsck", "Check the cluster");
@@ -132,6 +149,7 @@ int main(int argument_count, char** arguments) {
   fsck->add_option("--orphan-fraction", options.orphan_fraction);
   for (CLI::App* command : {job, restart, fsck}) {
     command->add_option("--writes-per-s", options.writes_per_s, "Block writes");
+    command->add_option("--lookups-per-s", options.lookups_per_s);
     command->add_option("--settle-seconds", options.settle_s, "Wait after the nodes are up");
   }
   CLI11_PARSE(app, argument_count, arguments);
@@ -147,6 +165,10 @@ int main(int argument_count, char** arguments) {
                                                           : status);
   }
   stripeline::EventLoop loop;
+  if (gateways->parsed()) {
+    benchmarks::ExitWith(
+        loop.Run(benchmarks::RunGateways(loop.executor(), *config, gateway_count)));
+  }
   benchmarks::ExitWith(load->parsed() ? benchmarks::LoadMetadata(*config, options.load)
                                       : loop.Run(RunMeasurement(loop.executor(), *config, options,
                                                                 restart->parsed())));

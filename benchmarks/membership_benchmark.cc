@@ -16,7 +16,7 @@
 
 #include "benchmarks/membership_benchmark/stubs.h"
 #include "benchmarks/process_usage.h"
-#include "client/cluster_view.h"
+#include "benchmarks/view_follower.h"
 
 namespace stripeline::benchmarks {
 namespace {
@@ -51,21 +51,13 @@ std::map<std::string, CpuTime> ReadMetaCpuTimes(const std::filesystem::path& dir
   return times;
 }
 
-struct StubGateway {
-  StubGateway(const Executor& executor, const TlsContext& tls, const ClusterConfig& config)
-      : meta(executor, tls, config), watcher(executor, meta, proto::VIEW_SUMMARY) {}
-
-  MetaClient meta;
-  ClusterViewWatcher watcher;
-};
-
 // Returns the seconds from the last heartbeat of node 0 until half and all gateways know.
 Task<absl::StatusOr<nlohmann::json>> MeasureDetection(StubNodes& nodes,
-                                                      const std::deque<StubGateway>& gateways) {
+                                                      const std::deque<ViewFollower>& gateways) {
   const auto [node_id, last_heartbeat_time] = co_await nodes.StopFirstNode();
   nlohmann::json report;
   while (Clock::now() < last_heartbeat_time + kDetectionTimeout) {
-    const size_t informed_count = std::ranges::count_if(gateways, [&](const StubGateway& gateway) {
+    const size_t informed_count = std::ranges::count_if(gateways, [&](const ViewFollower& gateway) {
       return !gateway.watcher.status(node_id).alive();
     });
     const double elapsed_s = ToSeconds(Clock::now() - last_heartbeat_time);
@@ -83,12 +75,8 @@ Task<absl::Status> RunMeasurement(Executor executor, Options options) {
   CO_ASSIGN_OR_RETURN(const TlsContext tls, LoadMutualTls(config, kAdminIdentity));
   StubNodes nodes(config, options.stubs);
   CO_RETURN_IF_ERROR(co_await nodes.Start());
-  std::deque<StubGateway> gateways;
-  for (int index = 0; index < options.gateway_count; ++index) {
-    ClusterViewWatcher& watcher = gateways.emplace_back(executor, tls, config).watcher;
-    watcher.Start();
-    co_await watcher.WaitUntilLoaded();
-  }
+  std::deque<ViewFollower> gateways;
+  co_await StartViewFollowers(executor, tls, config, options.gateway_count, gateways);
   StartPreviousReleasePolls(config, tls, options.previous_release_thread_count);
   co_await Sleep(kSettleTime);
 

@@ -24,7 +24,7 @@ from typing import Any
 
 from support.cluster import BINARY_DIRECTORY, run_stripeline, wait_until
 
-METAS = [f"meta{index}" for index in range(5)]
+VOTERS_PER_GROUP = 5
 NODES_PER_RACK = 40
 NODES_PER_PROCESS = 600
 SLOW_UPLINK_MBIT_S = 1000
@@ -36,24 +36,26 @@ TIMEOUT_S = 1800
 
 
 class StubCluster:
-    def __init__(self, arguments: argparse.Namespace) -> None:
+    def __init__(self, arguments: argparse.Namespace, group_count: int = 1) -> None:
         self.directory: Path = arguments.directory
         self.config_path = self.directory / "stripeline.toml"
         self.node_count: int = arguments.nodes
-        self._program = [f"{BINARY_DIRECTORY}/archiver_benchmark", f"--config={self.config_path}"]
+        self.program = [f"{BINARY_DIRECTORY}/archiver_benchmark", f"--config={self.config_path}"]
         self._stubs: dict[int, subprocess.Popen[bytes]] = {}
+        self._metas = [f"meta{index}" for index in range(VOTERS_PER_GROUP * group_count)]
         if not self.directory.exists():
-            self._load_inventory(arguments)
+            self._load_inventory(arguments, group_count)
 
-    def _load_inventory(self, arguments: argparse.Namespace) -> None:
-        self._control("up", "--racks", 3, "--nodes-per-rack", 1, "--only", *METAS)
+    def _load_inventory(self, arguments: argparse.Namespace, group_count: int) -> None:
+        shape = ["--racks", 3, "--nodes-per-rack", 1, "--meta-groups", group_count]
+        self._control("up", *shape, "--only", *self._metas)
         self._control("down")
         with self.config_path.open("a") as config:
             config.write(f'\n[maintenance]\nrepair_delay = "{REPAIR_DELAY_S}s"\n')
         names = ("nodes", "stripes", "blocks", "layout", "slow_racks", "uplink_mbit_s")
         options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in names]
         options += ["--fill-first-node"] * (arguments.measurement == "second-failure")
-        subprocess.run([*self._program, "load", *options], check=True)
+        subprocess.run([*self.program, "load", *options], check=True)
 
     def _control(self, action: str, *options: object) -> None:
         run_stripeline("cluster", action, "--dir", self.directory, *options)
@@ -64,10 +66,10 @@ class StubCluster:
         bounds = [0, 1, NODES_PER_RACK]
         bounds += [*range(2 * NODES_PER_RACK, self.node_count, NODES_PER_PROCESS), self.node_count]
         try:
-            self._control("up", "--only", *METAS)
+            self._control("up", "--only", *self._metas)
             for begin, end in zip(bounds, bounds[1:]):
                 options = ["stubs", f"--begin={begin}", f"--end={end}"]
-                self._stubs[begin] = subprocess.Popen([*self._program, *options])
+                self._stubs[begin] = subprocess.Popen([*self.program, *options])
             wait_until(lambda: self._count_running_nodes() == self.node_count, "stubs", TIMEOUT_S)
             (self.directory / "logs/archiver0.log").unlink(missing_ok=True)
             self._control("up", "--only", "archiver0")
@@ -99,16 +101,22 @@ class StubCluster:
     def get_metric(self, name: str) -> float:
         archiver = tomllib.loads(self.config_path.read_text())["archivers"][0]
         url = f"http://{archiver['host']}:{archiver['port'] + METRICS_PORT_OFFSET}/metrics"
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            url, None, 60
+        ) as response:
             match = re.search(rf"^stripeline_{name} (.*)$", response.read().decode(), re.MULTILINE)
         return float(match[1]) if match else 0
 
     def read_archiver_log(self) -> str:
         return (self.directory / "logs/archiver0.log").read_text()
 
-    def measure_archiver(self) -> dict[str, float]:
+    def list_process_ids(self) -> dict[str, int]:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        pid = next(process["pid"] for process in processes if process["name"] == "archiver0")
+        pids = {process["name"]: process.get("pid") for process in processes}
+        return {name: pids[name] for name in [*self._metas, "archiver0"]}
+
+    def measure_archiver(self) -> dict[str, float]:
+        pid = self.list_process_ids()["archiver0"]
         peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
         return {"archiver_peak_mib": int(peak[1]) // 1024 if peak else 0}
 

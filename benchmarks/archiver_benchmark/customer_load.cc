@@ -13,7 +13,7 @@ constexpr int kClientCount = 250;
 
 }  // namespace
 
-CustomerLoad::CustomerLoad(Executor executor, MetaClient& meta, const ClusterViewWatcher& watcher)
+CustomerLoad::CustomerLoad(Executor executor, MetaGroups& meta, const ClusterViewWatcher& watcher)
     : executor_(std::move(executor)),
       meta_(meta),
       watcher_(watcher),
@@ -46,20 +46,22 @@ void CustomerLoad::StartClients(Operation operation, double rate, std::vector<Sa
 Task<absl::Status> CustomerLoad::WriteBlock() {
   proto::OpenWriteRequest open;
   proto::CommitWriteRequest commit;
-  const WriteId write_id = WriteId::Generate();
+  const std::string key = RawId::Generate().ToHex();
+  const GroupId group = meta_.GetKeyGroup(kHotBucket, key);
+  const WriteId write_id = WriteId::Generate(group);
   open.set_write_id(write_id.ToBytes());
   commit.set_write_id(write_id.ToBytes());
   commit.set_bucket(kHotBucket);
-  commit.set_key(write_id.ToHex());
+  commit.set_key(key);
   proto::WrittenBlock& block = *commit.add_blocks();
-  block.set_block_id(BlockId::Generate().ToBytes());
+  block.set_block_id(BlockId::Generate(group).ToBytes());
   block.set_length(kBlockBytes);
   block.set_fingerprint(GetStubFingerprint());
   CO_ASSIGN_OR_RETURN(const ReplicaNodes nodes,
-                      placer_.ChooseReplicas(write_id.low(), kBlockBytes));
+                      placer_.ChooseReplicas(write_id.high(), kBlockBytes));
   for (const NodeId node : nodes) {
     proto::CopyLocation& location = *open.add_copies();
-    location.set_copy_id(CopyId::Generate().ToBytes());
+    location.set_copy_id(CopyId::Generate(group).ToBytes());
     location.set_node_id(node);
     proto::SyncedCopy& copy = *block.add_copies();
     copy.set_copy_id(location.copy_id());

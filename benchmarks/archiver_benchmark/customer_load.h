@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/cluster_view.h"
+#include "client/meta_groups.h"
 #include "placement/placement.h"
 
 namespace stripeline::benchmarks {
@@ -14,7 +15,7 @@ namespace stripeline::benchmarks {
 class CustomerLoad {
  public:
   // Writes go to the nodes that are alive in `watcher` now.
-  CustomerLoad(Executor executor, MetaClient& meta, const ClusterViewWatcher& watcher);
+  CustomerLoad(Executor executor, MetaGroups& meta, const ClusterViewWatcher& watcher);
 
   void StartWrites(double writes_per_s);
   void StartLookups(double lookups_per_s);
@@ -37,7 +38,7 @@ class CustomerLoad {
                                          TimePoint end);
 
   Executor executor_;
-  MetaClient& meta_;
+  MetaGroups& meta_;
   const ClusterViewWatcher& watcher_;
   Topology topology_;
   ReplicaPlacer placer_;

@@ -12,6 +12,8 @@
 #include "benchmarks/archiver_benchmark/stub_nodes.h"
 #include "coding/reed_solomon.h"
 #include "metadata/copy_digest.h"
+#include "metadata/groups.h"
+#include "metadata/slots.h"
 #include "metadata/state_machine.h"
 #include "metalog/data_directory.h"
 #include "metalog/database.h"
@@ -28,16 +30,27 @@ constexpr size_t kWritesPerEntry = 5000;
 
 class Loader {
  public:
-  Loader(metalog::Database& database, LoadOptions options)
-      : database_(database),
-        writes_(database),
-        options_(std::move(options)),
-        holders_(options_.block_count),
-        write_order_(options_.block_count) {}
+  Loader(metalog::Database& database, LoadOptions options, GroupId group, GroupId group_count)
+      : database_(database), writes_(database), options_(std::move(options)), group_(group) {
+    const proto::SlotMap slots = MakeEvenSlotMap(group_count);
+    for (uint32_t index = 0; index < options_.block_count / kBlocksPerColdObject; ++index) {
+      if (GetSlotGroup(slots, GetKeySlot(kColdBucket, GetColdObjectKey(index))) == group)
+        object_indexes_.push_back(index);
+    }
+    holders_.resize(object_indexes_.size() * kBlocksPerColdObject);
+    write_order_.resize(holders_.size());
+    options_.stripe_count /= group_count;
+    options_.small_object_count = group == kRootGroup ? options_.small_object_count : 0;
+  }
 
-  absl::Status Load(const ClusterConfig& config) {
-    RETURN_IF_ERROR(WriteNodesAndBuckets(config));
-    RETURN_IF_ERROR(PlaceBlocks());
+  // The root sets `topology`. The other groups use it, and copy the nodes once they run.
+  absl::Status Load(const ClusterConfig& config, Topology& topology) {
+    if (group_ == kRootGroup) {
+      metadata::InitializeGroups(writes_, config.GetMetaGroupCount());
+      RETURN_IF_ERROR(WriteNodesAndBuckets(config));
+      ASSIGN_OR_RETURN(topology, ReadTopology());
+    }
+    RETURN_IF_ERROR(PlaceBlocks(topology));
     PlacePieces();
     RETURN_IF_ERROR(WriteBlocks());
     RETURN_IF_ERROR(WriteCopyIndex());
@@ -74,16 +87,20 @@ class Loader {
     return Flush();
   }
 
-  absl::Status PlaceBlocks() {
+  absl::StatusOr<Topology> ReadTopology() const {
     proto::ClusterView view = metadata::ReadClusterView(database_, 0);
     for (proto::NodeRecord& node : *view.mutable_nodes()) {
       node.set_reconciled(true);
       view.add_statuses()->set_alive(true);
     }
-    ASSIGN_OR_RETURN(const Topology topology, BuildTopology(view));
+    return BuildTopology(view);
+  }
+
+  absl::Status PlaceBlocks(const Topology& topology) {
     const ReplicaPlacer placer(topology, {.is_link_aware = options_.racks.slow_rack_count > 0});
     for (uint32_t block = 0; block < holders_.size(); ++block) {
-      ASSIGN_OR_RETURN(holders_[block], placer.ChooseReplicas(block, kBlockBytes));
+      ASSIGN_OR_RETURN(holders_[block],
+                       placer.ChooseReplicas((uint64_t{group_} << 32U) + block, kBlockBytes));
     }
     std::iota(write_order_.begin(), write_order_.end(), 0);
     std::ranges::shuffle(write_order_, std::mt19937_64(write_order_.size()));
@@ -91,7 +108,7 @@ class Loader {
   }
 
   void PlacePieces() {
-    std::mt19937_64 random(options_.stripe_count);
+    std::mt19937_64 random(options_.stripe_count + group_);
     const StubRacks& racks = options_.racks;
     for (uint32_t stripe = 0; stripe < options_.stripe_count; ++stripe) {
       const bool has_first_node =
@@ -128,10 +145,12 @@ class Loader {
   }
 
   // The IDs grow with `number` and span the whole key range, as random ones do.
-  static std::string MakeId(uint64_t number, uint64_t count, uint64_t salt) {
+  std::string MakeId(uint64_t number, uint64_t count, uint64_t salt) const {
     constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
-    const uint64_t high = number * (UINT64_MAX / count);
-    return RawId{.high = high, .low = (high + salt) * kOddMultiplier}.ToBytes();
+    const uint64_t high = number * (UINT64_MAX / count) + group_;
+    return RawId{.high = high, .low = (high + salt) * kOddMultiplier}
+        .WithOwnerGroup(group_)
+        .ToBytes();
   }
   // A node's copies and their blocks are in unrelated orders.
   std::string MakeBlockId(uint32_t block) const {
@@ -158,7 +177,7 @@ class Loader {
       record.set_bucket(kColdBucket);
       if (block < holders_.size()) {
         record.set_write_sequence(positions[block] + 1);
-        record.set_key(GetColdObjectKey(positions[block] / kBlocksPerColdObject));
+        record.set_key(GetColdObjectKey(object_indexes_[positions[block] / kBlocksPerColdObject]));
       } else {
         record.set_stripe_id(MakeStripeId((block - holders_.size()) / kStripePieceCount));
         record.set_piece_index((block - holders_.size()) % kStripePieceCount);
@@ -230,7 +249,7 @@ class Loader {
   absl::Status WriteObjects() {
     for (uint32_t first = 0; first < write_order_.size(); first += kBlocksPerColdObject) {
       proto::ObjectRecord record;
-      record.set_key(GetColdObjectKey(first / kBlocksPerColdObject));
+      record.set_key(GetColdObjectKey(object_indexes_[first / kBlocksPerColdObject]));
       record.set_size(kBlocksPerColdObject * kBlockBytes);
       record.set_modified_at_unix_ms(now_unix_ms_);
       for (const uint32_t block : std::span(write_order_).subspan(first, kBlocksPerColdObject)) {
@@ -269,7 +288,7 @@ class Loader {
 
   void WriteCounters() {
     using Space = proto::SpaceCounters;
-    const metadata::Environment environment;
+    const metadata::Environment environment{.group_id = group_};
     metadata::Transaction state(writes_, environment, "");
     const auto block_count = static_cast<int64_t>(holders_.size());
     const int64_t bytes = block_count * static_cast<int64_t>(kBlockBytes);
@@ -303,6 +322,8 @@ class Loader {
   metalog::Database& database_;
   BufferedTransaction writes_;
   LoadOptions options_;
+  GroupId group_;
+  std::vector<uint32_t> object_indexes_;  // Of the cold objects whose keys the group owns.
   int64_t now_unix_ms_ = GetUnixMilliseconds();
   std::vector<ReplicaNodes> holders_;  // By block.
   std::vector<uint32_t> write_order_;  // The block of each write sequence.
@@ -316,6 +337,27 @@ absl::StatusOr<std::filesystem::path> FindDatabasePath(const ProcessConfig& meta
   const metalog::DataDirectory directory(meta.data_directory, meta.name);
   ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/"", /*marker_path=*/""));
   return directory.GetDatabasePath(member);
+}
+
+absl::Status LoadGroup(const ClusterConfig& config, const LoadOptions& options, GroupId group,
+                       Topology& topology) {
+  const std::vector<ProcessConfig> metas = config.ListMetas(group);
+  ASSIGN_OR_RETURN(const std::filesystem::path path, FindDatabasePath(metas.front()));
+  ASSIGN_OR_RETURN(const auto database,
+                   metalog::Database::Open(path, {.log_retention_bytes = 16 * kMiB},
+                                           metalog::Database::OpenMode::kExisting));
+  if (metadata::ReadClusterView(*database, 0).cluster().node_count() > 0) {
+    return absl::FailedPreconditionError("nodes have registered; the load needs a new cluster");
+  }
+  RETURN_IF_ERROR(
+      Loader(*database, options, group, config.GetMetaGroupCount()).Load(config, topology));
+  for (const ProcessConfig& meta : std::span(metas).subspan(1)) {
+    if (meta.address.host != metas.front().address.host) continue;
+    ASSIGN_OR_RETURN(const std::filesystem::path copy_path, FindDatabasePath(meta));
+    RETURN_IF_ERROR(metalog::RemoveRecursively(copy_path));
+    RETURN_IF_ERROR(database->CreateCheckpoint(copy_path));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -335,19 +377,9 @@ absl::Status LoadMetadata(const ClusterConfig& config, const LoadOptions& option
        layout.size() + options.racks.slow_rack_count > options.racks.node_count / kStubsPerRack)) {
     return absl::InvalidArgumentError("layout needs 14 pieces, and a fast rack for each entry");
   }
-  ASSIGN_OR_RETURN(const std::filesystem::path path, FindDatabasePath(config.metas.front()));
-  ASSIGN_OR_RETURN(const auto database,
-                   metalog::Database::Open(path, {.log_retention_bytes = 16 * kMiB},
-                                           metalog::Database::OpenMode::kExisting));
-  if (metadata::ReadClusterView(*database, 0).cluster().node_count() > 0) {
-    return absl::FailedPreconditionError("nodes have registered; the load needs a new cluster");
-  }
-  RETURN_IF_ERROR(Loader(*database, options).Load(config));
-  for (const ProcessConfig& meta : std::span(config.metas).subspan(1)) {
-    if (meta.address.host != config.metas.front().address.host) continue;
-    ASSIGN_OR_RETURN(const std::filesystem::path copy_path, FindDatabasePath(meta));
-    RETURN_IF_ERROR(metalog::RemoveRecursively(copy_path));
-    RETURN_IF_ERROR(database->CreateCheckpoint(copy_path));
+  Topology topology;
+  for (GroupId group = 0; group < config.GetMetaGroupCount(); ++group) {
+    RETURN_IF_ERROR(LoadGroup(config, options, group, topology));
   }
   return absl::OkStatus();
 }

@@ -33,7 +33,7 @@ struct LoadOptions {
 };
 
 // Writes the stub nodes, both buckets, the blocks and the stripes with their indexes into the
-// databases of the first metadata member and of the others on its machine. The rest catch up when
+// databases of each group's first member and of the others on its machine. The rest catch up when
 // they start. All members must have been started once and stopped.
 absl::Status LoadMetadata(const ClusterConfig& config, const LoadOptions& options);
 

@@ -17,8 +17,9 @@
 #include "base/ids.h"
 #include "benchmarks/archiver_benchmark/stub_files.h"
 #include "benchmarks/archiver_benchmark/stub_flows.h"
-#include "client/meta_client.h"
+#include "client/meta_groups.h"
 #include "coding/fingerprint.h"
+#include "metadata/disk_state.h"
 #include "net/async.h"
 #include "net/rpc.h"
 #include "proto/archiver.pb.h"
@@ -68,7 +69,7 @@ class StubProcess {
         options_(options),
         tls_(tls),
         config_(config),
-        shared_meta_(std::make_shared<MetaClient>(executor, tls, config)),
+        shared_meta_(std::make_shared<MetaGroups>(executor, tls, config)),
         authority_(std::move(authority)) {}
 
   // The archiver accepts a stub's answers and lease renewals only under the stub's own name.
@@ -90,7 +91,7 @@ class StubProcess {
           flows_.SetRates(request);
           co_return proto::SetRatesResponse();
         });
-    RegisterFileMethods(server, *shared_meta_, node, incarnation, options_.orphan_fraction);
+    RegisterFileMethods(server, shared_meta_->root(), node, incarnation, options_.orphan_fraction);
     RegisterAcknowledgement<proto::CancelTasksRequest, proto::CancelTasksResponse>(server);
     RegisterAcknowledgement<proto::DeleteCopiesRequest, proto::DeleteCopiesResponse>(server);
     const Address address{.host = stub.host(), .port = kStubPort};
@@ -105,18 +106,28 @@ class StubProcess {
     Semaphore::Permit permit;
     if (!options_.is_restart) permit = co_await registration_slots_.Acquire();
     const auto meta =
-        options_.is_restart ? std::make_shared<MetaClient>(executor_, tls_, config_) : shared_meta_;
+        options_.is_restart ? std::make_shared<MetaGroups>(executor_, tls_, config_) : shared_meta_;
     proto::GetNodeRequest query;
     query.set_name(GetStubName(node));
-    CO_ASSIGN_OR_RETURN(const proto::NodeRecord loaded, co_await shared_meta_->Call(query, 1min));
+    CO_ASSIGN_OR_RETURN(const proto::NodeRecord loaded,
+                        co_await shared_meta_->root().Call(query, 1min));
     proto::RegisterNodeRequest registration;
     *registration.mutable_declaration() = loaded.declaration();
     CO_ASSIGN_OR_RETURN(const TlsContext stub_tls, CreateStubTls(loaded.declaration()));
-    CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->Call(registration, 1min));
+    CO_ASSIGN_OR_RETURN(const auto registered, co_await meta->root().Call(registration, 1min));
     const uint64_t incarnation = registered.node().incarnation();
     CO_RETURN_IF_ERROR(StartServer(node, loaded.declaration(), incarnation, stub_tls));
     Spawn(executor_, SendHeartbeats(meta, node, incarnation));
-    while (!(co_await Reconcile(*meta, node, incarnation)).ok()) co_await Sleep(kRetryDelay);
+    if (AwaitsManifests(registered.node())) {
+      proto::ConfirmManifestsRequest confirmation;
+      confirmation.set_node_id(node);
+      confirmation.set_incarnation(incarnation);
+      CO_RETURN_IF_ERROR((co_await meta->root().Call(confirmation, 1min)).status());
+    }
+    for (GroupId group = 0; group < meta->group_count(); ++group) {
+      while (!(co_await Reconcile(meta->group(group), group, registered.node())).ok())
+        co_await Sleep(kRetryDelay);
+    }
     Spawn(executor_, RenewLeases(node, incarnation, stub_tls));
     co_return absl::OkStatus();
   }
@@ -128,13 +139,21 @@ class StubProcess {
         [](Request) -> Task<absl::StatusOr<Response>> { co_return Response(); });
   }
 
-  Task<absl::Status> Reconcile(MetaClient& meta, NodeId node, uint64_t incarnation) const {
+  Task<absl::Status> Reconcile(MetaClient& meta, GroupId group,
+                               const proto::NodeRecord& record) const {
+    const NodeId node = record.node_id();
     if (options_.is_restart) {
       CO_RETURN_IF_ERROR(co_await ReadDifferingCopies(meta, node, options_.differing_prefix_count));
     }
     proto::ReconcileNodeRequest report;
     report.set_node_id(node);
-    report.set_incarnation(incarnation);
+    report.set_incarnation(record.incarnation());
+    for (uint32_t index = 0; const proto::DiskRecord& disk : record.disks()) {
+      proto::DiskGeneration& compared = *report.add_compared_disks();
+      compared.set_disk_index(index++);
+      compared.set_generation(disk.generation());
+    }
+    report.set_owner_group_id(group);
     report.set_finished(true);
     co_return (co_await meta.Call(report)).status();
   }
@@ -169,14 +188,14 @@ class StubProcess {
     co_return response;
   }
 
-  Task<void> SendHeartbeats(std::shared_ptr<MetaClient> meta, NodeId node, uint64_t incarnation) {
+  Task<void> SendHeartbeats(std::shared_ptr<MetaGroups> meta, NodeId node, uint64_t incarnation) {
     proto::NodeHeartbeatRequest request;
     request.set_node_id(node);
     request.set_incarnation(incarnation);
     request.mutable_load()->set_free_bytes(kCapacityBytes / 2);
     while (true) {
       const TimePoint start = Clock::now();
-      const auto response = co_await meta->Call(request);
+      const auto response = co_await meta->root().Call(request);
       if (response.ok()) {
         leader_ = {.host = response->archiver().host(),
                    .port = static_cast<uint16_t>(response->archiver().port())};
@@ -212,7 +231,7 @@ class StubProcess {
   StubOptions options_;
   TlsContext tls_;
   const ClusterConfig& config_;
-  std::shared_ptr<MetaClient> shared_meta_;
+  std::shared_ptr<MetaGroups> shared_meta_;
   StubFlows flows_;
   KeyPair authority_;
   std::deque<RpcServer> servers_;

@@ -47,6 +47,8 @@ RUNS = {
     "hard_traffic.py prefix --scale 0.0002": '"row": "list the empty prefix"',
     "hung_disk.py --before-s 1 --after-s 1": "after 5 s: p99",
     "lifecycle.py --objects 300 --idle-s 0.1": "backfill, expire and release",
+    "headroom.py c --nodes 320 --gateways 2 --meta-groups 2 --blocks 400 --stripes 0 "
+    "--writes-per-s 20 --lookups-per-s 20": '"state": "done"',
     "membership_scale.sh c --nodes 520 --gateways 2 --seconds 1": '"median_s"',
     "metadata_rejoin.py --trials 1 --directory c": "read_gap_s",
     "metadata_scale.py --records 1000 --objects 5000 --seconds 0.1 --directory c": (
