@@ -8,7 +8,7 @@ import pytest
 
 from support.availability import AvailabilityProbe, is_serving, verify_availability
 from support.background import repeat_in_background
-from support.cluster import wait_until
+from support.cluster import DEFAULT_TIMEOUT_S, wait_until
 from support.metalog_cluster import VOTERS
 from support.monitoring import get_address, is_healthy, wait_for_writer, wait_until_healthy
 from support.namespace_cluster import NamespaceCluster
@@ -23,6 +23,25 @@ def block_rpc_ports(
 
 def list_other_voters(name: str) -> list[str]:
     return [voter for voter in VOTERS if voter != name]
+
+
+def wait_for_rejoin(
+    cluster: NamespaceCluster, writer: str, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> None:
+    """Waits until every voter is healthy while `writer` cannot connect to some of them.
+
+    A rejoin starts a generation, in which a follower takes over if it has one entry more. The fault
+    can then cut `writer` off from its successor, so it ends once the other four are healthy.
+    """
+
+    def has_rejoined() -> bool:
+        names = VOTERS if wait_for_writer(cluster) == writer else list_other_voters(writer)
+        return all(is_healthy(cluster, name) for name in names)
+
+    wait_until(has_rejoined, "the restarted voters rejoin", timeout_s)
+    if wait_for_writer(cluster) != writer:
+        cluster.heal_network()
+        wait_until_healthy(cluster, *VOTERS)
 
 
 def test_writer_resigns_during_backups(
@@ -72,7 +91,7 @@ def test_voter_rejoins_although_writer_cannot_connect(
     block_rpc_ports(cluster, [writer], [followers[index] for index in blocked_indexes])
     cluster.stop(followers[0])
     cluster.start(followers[0], wait=False)
-    wait_until_healthy(cluster, *VOTERS)
+    wait_for_rejoin(cluster, writer)
     cluster.stop(*followers[2:])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
 
@@ -86,7 +105,7 @@ def test_two_voters_rejoin_although_writer_cannot_connect(
     block_rpc_ports(cluster, [writer], followers[:2])
     cluster.stop(*followers[:2])
     cluster.start(*followers[:2], wait=False)
-    wait_until(lambda: all(is_healthy(cluster, name) for name in VOTERS), "both rejoin", 90)
+    wait_for_rejoin(cluster, writer, timeout_s=90)
     cluster.stop(followers[2])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
 
