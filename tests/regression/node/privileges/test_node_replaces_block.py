@@ -44,7 +44,7 @@ def test_false_offer_changes_nothing(start_cluster: Callable[..., Cluster], faul
         cluster.stop("r0n0", *OTHER_NODES)
         restore_backup(cluster, backup)
     else:
-        cluster.stop("archiver0")
+        cluster.stop("archiver0", "archiver1")  # They would salvage the block into other files.
         for index, path in enumerate(files):
             flip_byte(path, (1 + 2 * index) * block["length"] // 6)
         assert wait_for_fsck_report(cluster)["problem_counts"]["corrupt_copy"] == 3
@@ -52,7 +52,8 @@ def test_false_offer_changes_nothing(start_cluster: Callable[..., Cluster], faul
     offer_false_replacement(cluster, block["id"], b"\x00\x80\x80\x40", 1 << 20)
     cluster.start("r0n0", *OTHER_NODES)
     wait_for_fsck_report(cluster)
-    assert block["id"] in [entry["id"] for entry in list_blocks(cluster)]
+    blocks = {entry["id"]: entry for entry in list_blocks(cluster)}
+    assert {Path(copy["file"]) for copy in blocks[block["id"]]["copies"]} == set(files)
     assert all(map(Path.exists, files))
     verify_objects(cluster.create_s3_client(), BUCKET, objects)
 
