@@ -13,6 +13,7 @@
 #include "metalog/identity.h"
 #include "metalog/voter_calls.h"
 #include "net/process_lock.h"
+#include "net/rpc_status.h"
 #include "store/file.h"
 
 namespace stripeline::metalog {
@@ -22,6 +23,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kBackupRecordName = "BACKUP";
 constexpr int kDownloadThreadCount = 4;
+// Outlasts a slow sync or an election.
+constexpr Duration kSourceTimeout = 5s;
+constexpr Duration kSourceRetryInterval = 200ms;
 
 pb::BackupRecord DescribeDatabase(Database& database) {
   pb::BackupRecord record;
@@ -88,6 +92,19 @@ absl::Status CopyFiles(const pb::BackupRecord& backup, const fs::path& source,
   return SyncDirectory(target);
 }
 
+// Returns a voter that has synced every acknowledged entry.
+Task<absl::StatusOr<BackupSource>> FindSyncedSource(const ClusterConfig& config, RpcClient& client,
+                                                    std::string preferred_name) {
+  const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
+  CO_ASSIGN_OR_RETURN(BackupSource source, ChooseBackupSource(voters, preferred_name));
+  const Address address = config.FindProcess(source.name)->address;
+  const pb::Position& required = source.required_position;
+  pb::SyncedIndexRequest request;
+  *request.mutable_minimum() = MakeLogIndex(required.generation(), required.index());
+  CO_RETURN_IF_ERROR((co_await client.Call<pb::LogIndex>(address, request)).status());
+  co_return source;
+}
+
 }  // namespace
 
 absl::StatusOr<BackupSource> ChooseBackupSource(const std::vector<pb::MemberStatus>& voters,
@@ -126,14 +143,15 @@ Task<absl::StatusOr<pb::BackupRecord>> CreateBackup(const ClusterConfig& config,
     CO_RETURN_IF_ERROR(AddContext(ReadRecordFile(base_directory / kBackupRecordName, base),
                                   "the base is not a complete backup"));
   }
-  const std::vector<pb::MemberStatus> voters = co_await ProbeVoters(config, client);
-  // Each voter has tables of its own.
-  CO_ASSIGN_OR_RETURN(const BackupSource source, ChooseBackupSource(voters, base.source_name()));
+  const TimePoint deadline = Clock::now() + kSourceTimeout;
+  absl::StatusOr<BackupSource> found;
+  // Each voter has tables of its own, so the base's source is preferred.
+  while (!(found = co_await FindSyncedSource(config, client, base.source_name())).ok()) {
+    if (!IsRetryable(found.status()) || Clock::now() >= deadline) co_return found.status();
+    co_await Sleep(kSourceRetryInterval);
+  }
+  const BackupSource& source = *found;
   const Address address = config.FindProcess(source.name)->address;
-  const pb::Position& required = source.required_position;
-  pb::SyncedIndexRequest request;
-  *request.mutable_minimum() = MakeLogIndex(required.generation(), required.index());
-  CO_RETURN_IF_ERROR((co_await client.Call<pb::LogIndex>(address, request)).status());
   // The metadata holds every object's name and user metadata.
   CO_RETURN_IF_ERROR(CreateDirectories(output_directory));
   if (chmod(output_directory.c_str(), S_IRWXU) != 0) {
