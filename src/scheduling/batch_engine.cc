@@ -348,8 +348,13 @@ void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_id
   std::ranges::sort(ids, {}, [&](AttemptId id) {
     return std::pair(transfers_.GetProgress(id).GetRemainingFraction(now), id);
   });
+  // Superseded attempts do not count: their cancellation waits for the slow node.
+  size_t hedge_count =
+      std::ranges::count_if(attempts_,
+                            [](const auto& entry) { return entry.second.rival.has_value(); }) /
+      2;
   for (const AttemptId id : ids) {
-    if (extra_attempt_count_ >= hedge_throttle_.GetLimit(full_attempt_count_)) break;
+    if (hedge_count >= hedge_throttle_.GetLimit(full_attempt_count_)) break;
     Attempt& attempt = attempts_.at(id);
     attempt.next_hedge_time = now + kHedgeRetryInterval;
     if (attempts_.size() >= options_.max_attempts_in_flight ||
@@ -361,6 +366,7 @@ void BatchEngine::StartHedges(TimePoint now, std::vector<AttemptId>& admitted_id
     attempts_.at(id).rival = hedge_id;
     attempts_.at(hedge_id).rival = id;
     ++extra_attempt_count_;
+    ++hedge_count;
     admitted_ids.push_back(hedge_id);
   }
 }

@@ -621,14 +621,14 @@ TEST(BatchEngineTest, FewHedgesStartWhileTheProcessorsOfSomeRacksLimitTheBatch) 
   EXPECT_LT(driver.admissions.size(), 1.05 * kStripeCount);
 }
 
-TEST(HedgeThrottleTest, LostHedgesLowerTheLimitToOneAndWinningOnesRestoreIt) {
+TEST(HedgeThrottleTest, LostHedgesLowerTheLimitAndWinningOnesRestoreIt) {
   HedgeThrottle throttle;
   throttle.RecordOutcome(/*has_hedge_won=*/true);
-  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 6);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/128), 8);
   for (int index = 0; index < 7; ++index) throttle.RecordOutcome(/*has_hedge_won=*/false);
-  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 1);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/128), 4);
   for (int index = 0; index < 4; ++index) throttle.RecordOutcome(/*has_hedge_won=*/true);
-  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/64), 3);
+  EXPECT_EQ(throttle.GetLimit(/*attempt_count=*/128), 5);
 }
 
 // Runs a batch in which the first attempt hardly advances. `hedge_fails` makes its rivals fail.

@@ -11,7 +11,8 @@ namespace {
 // The time that a hedge must be expected to save. See journal/slow-machines.md.
 constexpr Duration kMinSavedTime = 500ms;
 constexpr double kUsedRateFraction = 0.75;
-// Until hedges lose, this many may run, and one more for each kAttemptsPerHedge attempts.
+// This many hedges may always run. Until hedges lose, so may one for each kAttemptsPerHedge
+// attempts.
 constexpr size_t kBaseHedgeCount = 4;
 constexpr size_t kAttemptsPerHedge = 32;
 
@@ -92,8 +93,8 @@ void HedgeThrottle::RecordOutcome(bool has_hedge_won) {
 }
 
 size_t HedgeThrottle::GetLimit(size_t attempt_count) const {
-  const size_t max_count = kBaseHedgeCount + (attempt_count / kAttemptsPerHedge);
-  return max_count - std::min(lost_count_, max_count - 1);
+  const size_t further_count = attempt_count / kAttemptsPerHedge;
+  return kBaseHedgeCount + further_count - std::min(lost_count_, further_count);
 }
 
 }  // namespace stripeline

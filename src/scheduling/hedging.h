@@ -20,7 +20,7 @@ std::unique_ptr<Candidate> PlanHedge(const BatchContext& context, CandidatePool&
 class HedgeThrottle {
  public:
   void RecordOutcome(bool has_hedge_won);
-  // At least 1. `attempt_count` is the number of attempts in flight before the end of the batch.
+  // `attempt_count` is the number of attempts in flight before the end of the batch.
   size_t GetLimit(size_t attempt_count) const;
 
  private:

@@ -48,7 +48,7 @@ TEST_F(PopularityTableTest, ConcurrentRequestsMakeAnObjectPopularUntilRequestsBe
 
 TEST_F(PopularityTableTest, LongDownloadsStayPopularWithoutNewRequests) {
   std::vector<PopularityTable::Request> requests;
-  for (int index = 0; index < PopularityTable::kPopularConcurrency; ++index) {
+  while (requests.size() < PopularityTable::kPopularConcurrency) {
     requests.push_back(StartRequest("key", 0));
   }
   StartRequest("other", 60);
