@@ -26,6 +26,9 @@ _THROTTLE_PERIOD_S = 0.1  # The default of a CPU quota on Linux.
 # a thousand nodes starve them until leases and elections time out.
 _MAX_HOSTS_AT_EQUAL_PRIORITY = 256
 _NODE_NICENESS = 10
+# Linux divides the processors equally among sessions. On a busy machine the lab's session gets one
+# or two cores, and inside it the voters would miss their timeouts. See journal/hard-traffic.md.
+_ROLES_WITH_OWN_SESSION = ("meta", "archiver")
 
 
 class ClusterProcesses:
@@ -61,7 +64,11 @@ class ClusterProcesses:
             command = ["nice", f"--adjustment={_NODE_NICENESS}", *command]
         with self._namespaces[name].enter(), self._get_log_path(name).open("ab") as log:
             self._running[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=self._hosts[name].role in _ROLES_WITH_OWN_SESSION,
             )
 
     def kill_host(self, name: str) -> None:

@@ -193,6 +193,9 @@ Task<absl::Status> Writer::WaitForCapacity(bool is_bulk, TimePoint deadline) {
   --waiting_count_;
   if (is_stopped_) co_return MakeNotWriterError();
   if (CanAcceptTransaction(is_bulk)) co_return absl::OkStatus();
+  if (!is_serving()) {
+    co_return absl::UnavailableError("the new metadata writer still waits for a quorum of voters");
+  }
   co_return absl::UnavailableError(
       absl::StrFormat("the metadata writer is busy: waiting_transactions=%d", waiting_count_));
 }
