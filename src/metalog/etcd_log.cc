@@ -142,7 +142,7 @@ Task<absl::StatusOr<int64_t>> EtcdLog::Append(const Update& update) {
     AddPut(request, MakeEntryKey(update.head.position().index()), *update.entry);
   }
   etcd::DeleteRangeRequest* trim = request.add_success()->mutable_delete_range();
-  trim->set_key(MakeEntryKey(0));
+  trim->set_key(MakeEntryKey(update.trimmed_index));
   trim->set_range_end(MakeEntryKey(update.commit_index + 1));
   request.add_failure()->mutable_range()->set_key(MakeHeadKey());
 

@@ -29,6 +29,9 @@ class EtcdLog {
     pb::Head head;
     const std::string* entry = nullptr;  // At the head's position. Null only confirms the head.
     uint64_t commit_index = 0;           // Entries up to it are deleted.
+    // Entries before it are known to be deleted. etcd visits each deleted key of a range until its
+    // next compaction.
+    uint64_t trimmed_index = 0;
   };
 
   static absl::StatusOr<std::unique_ptr<EtcdLog>> Connect(const ClusterConfig& config,

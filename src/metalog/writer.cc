@@ -279,8 +279,11 @@ Task<void> Writer::ApplyEntry(std::string entry, uint64_t index) {
 }
 
 Task<absl::Status> Writer::UpdateHead(const pb::Position& position, const std::string* entry) {
-  EtcdLog::Update update{
-      .expected_revision = revision_, .head = head_, .entry = entry, .commit_index = commit_index_};
+  EtcdLog::Update update{.expected_revision = revision_,
+                         .head = head_,
+                         .entry = entry,
+                         .commit_index = commit_index_,
+                         .trimmed_index = trimmed_index_};
   *update.head.mutable_position() = position;
   update.head.set_sequence(head_.sequence() + 1);
   const TimePoint start = Clock::now();
@@ -289,6 +292,7 @@ Task<absl::Status> Writer::UpdateHead(const pb::Position& position, const std::s
     if (is_stopped_) break;
     if (revision.ok()) {
       revision_ = *revision;
+      trimmed_index_ = update.commit_index;
       last_update_time_ = Clock::now();
       head_ = std::move(update.head);
       environment_.tracker.NoteAlive(id());

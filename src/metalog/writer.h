@@ -111,6 +111,7 @@ class Writer {
   std::map<std::string, uint64_t> synced_indexes_;
   std::map<std::string, TimePoint> fetch_times_;  // By member.
   uint64_t commit_index_ = 0;
+  uint64_t trimmed_index_ = 0;  // The commit index of the last update that etcd accepted.
   TimePoint last_progress_ = Clock::now();
   int64_t compacted_revision_;
   uint64_t compacted_log_bytes_;
