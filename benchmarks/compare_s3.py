@@ -4,7 +4,8 @@
 
 Each system has 16 storage processes, on loopback and in $TMPDIR, and survives the loss of two.
 SeaweedFS does not sync by itself, so `seaweedfs-synced` runs it under `chattr +S`. A row's
-`cpu_us` is the CPU time of all server processes per request.
+`cpu_us` is the CPU time of all server processes per request. In `stripeline-lifecycle`, each object
+matches a transition and an expiration.
 
 Stripeline's GETs are repeated in three more states: `archived`; `degraded`, with one node down; and
 `decoded`, where every read is of a piece on that node.
@@ -27,7 +28,14 @@ from pathlib import Path
 from support.cluster import BINARY_DIRECTORY, Cluster, wait_until
 from support.s3_peers import NODES_PER_RACK, RACK_COUNT, S3Server, run_minio, run_seaweedfs
 
-SYSTEMS = ("stripeline", "stripeline-https", "seaweedfs", "seaweedfs-synced", "minio")
+SYSTEMS = (
+    "stripeline",
+    "stripeline-https",
+    "stripeline-lifecycle",
+    "seaweedfs",
+    "seaweedfs-synced",
+    "minio",
+)
 STATES = ("put", "get", "archived", "degraded", "decoded")
 # Without the cache, every GET reaches the nodes. Without compaction, extents name their blocks.
 SETTINGS = """
@@ -39,6 +47,12 @@ compaction_interval = "24h"
 [gateway]
 cache_memory = 0
 """
+LIFECYCLE_RULE = {
+    "Filter": {},
+    "Status": "Enabled",
+    "Transitions": [{"Days": 30, "StorageClass": "STANDARD_IA"}],
+    "Expiration": {"Days": 365},
+}
 
 
 @dataclass(frozen=True)
@@ -125,6 +139,15 @@ class Benchmark:
         objects = (f"--size={workload.object_size}", f"--objects={workload.object_count}")
         self.measure_row(state, workload, "get", *objects, f"--requests={workload.get_count}")
 
+    def set_lifecycle_rules(self, cluster: Cluster) -> None:
+        client = cluster.create_s3_client()
+        for workload in self.list_workloads(*STATES):
+            bucket = f"bucket-{workload.name}"
+            client.create_bucket(Bucket=bucket)
+            client.put_bucket_lifecycle_configuration(
+                Bucket=bucket, LifecycleConfiguration={"Rules": [LIFECYCLE_RULE]}
+            )
+
     def measure_replicated(self) -> None:
         for workload in self.list_workloads(*STATES):
             # SeaweedFS creates a bucket's volumes on its first writes, which can fail.
@@ -199,6 +222,8 @@ def measure_system(system: str, directory: Path, arguments: argparse.Namespace) 
     if system.startswith("stripeline"):
         with run_stripeline(directory, system.endswith("https")) as (cluster, server):
             benchmark = Benchmark(system, server, arguments.rows, arguments.scale)
+            if system.endswith("lifecycle"):
+                benchmark.set_lifecycle_rules(cluster)
             benchmark.measure_replicated()
             benchmark.measure_archived(cluster)
         return
