@@ -3,46 +3,24 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
 
-#include <chrono>
-#include <cstdlib>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "cli/expiration_state.h"
 #include "cli/meta_connection.h"
 #include "client/meta_listings.h"
-#include "metadata/bucket_settings.h"
-#include "metadata/expiration_clock.h"
-#include "metadata/lifecycle_rules.h"
-#include "metadata/recovery.h"
 
 namespace stripeline {
 namespace {
 
 using Trigger = proto::LifecycleRule::Trigger;
 
-struct BucketLifecycle {
-  std::string bucket;
-  proto::LifecycleConfiguration lifecycle;
-  bool is_suspended = false;
-};
-
 Task<absl::StatusOr<std::vector<BucketLifecycle>>> FetchLifecycles(MetaConnection& connection) {
   CO_ASSIGN_OR_RETURN(const auto listing, co_await FetchBuckets(connection.meta));
   CO_RETURN_IF_ERROR(co_await connection.cluster.Refresh());
-  const uint32_t recovery_number = GetRecoveryNumber(connection.cluster.view().cluster());
-  std::vector<BucketLifecycle> lifecycles;
-  for (const proto::BucketRecord& bucket : listing.buckets()) {
-    const auto lifecycle = metadata::FindBucketSetting<proto::LifecycleConfiguration>(bucket);
-    if (!lifecycle) continue;
-    lifecycles.push_back({.bucket = bucket.name(),
-                          .lifecycle = *lifecycle,
-                          .is_suspended = HasRemovalRules(*lifecycle) &&
-                                          lifecycle->recovery_number() != recovery_number});
-  }
-  co_return lifecycles;
+  co_return ListLifecycles(listing, connection.cluster.view().cluster());
 }
 
 std::string DescribeAction(const char* action, const Trigger& trigger) {
@@ -63,31 +41,10 @@ std::string DescribeRule(const proto::LifecycleRule& rule) {
                       rule.is_enabled() ? "" : " (disabled)");
 }
 
-// The largest difference between a group's expiration clock and cluster time, and the backfills.
-struct ExpirationSummary {
-  int64_t clock_lag_ms = 0;
-  std::set<std::string> backfilling_buckets;
-};
-
-Task<absl::StatusOr<ExpirationSummary>> FetchExpirationSummary(MetaGroups& groups) {
-  ExpirationSummary summary;
-  const proto::GetExpirationStatusRequest request;
-  for (const auto& status : co_await groups.CallAll(request)) {
-    CO_RETURN_IF_ERROR(status.status());
-    summary.backfilling_buckets.insert(status->backfilling_buckets().begin(),
-                                       status->backfilling_buckets().end());
-    const int64_t lag_ms = GetUnixMilliseconds() - status->clock_unix_ms();
-    if (status->clock_unix_ms() != 0 && std::abs(lag_ms) > std::abs(summary.clock_lag_ms)) {
-      summary.clock_lag_ms = lag_ms;
-    }
-  }
-  co_return summary;
-}
-
 Task<absl::Status> ShowStatus(ClientContext& context) {
   MetaConnection connection(context);
   CO_ASSIGN_OR_RETURN(const auto lifecycles, co_await FetchLifecycles(connection));
-  CO_ASSIGN_OR_RETURN(const auto summary, co_await FetchExpirationSummary(connection.groups));
+  CO_ASSIGN_OR_RETURN(const auto summary, co_await FetchExpirationSummary(connection.groups, kDefaultMetaTimeout));
   nlohmann::json buckets = nlohmann::json::array();
   std::string text = lifecycles.empty() ? "No bucket has lifecycle rules\n" : "";
   for (const auto& [bucket, lifecycle, is_suspended] : lifecycles) {
@@ -101,15 +58,11 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
     }
     buckets.push_back({{"bucket", bucket}, {"state", state}, {"rules", rules}});
   }
-  const std::chrono::milliseconds lag(summary.clock_lag_ms);
-  if (std::chrono::abs(lag) > metadata::kExpirationClockTolerance) {
-    absl::StrAppendFormat(&text,
-                          "Expiration is %s late, after an outage or a step of the clocks. If the "
-                          "time is right, run `stripeline lifecycle sync-clock`.\n",
-                          FormatDuration(std::chrono::abs(lag)));
+  if (const std::string lag = DescribeClockLag(summary.clock_lag); !lag.empty()) {
+    absl::StrAppend(&text, "Expiration is ", lag, "\n");
   }
   if (context.is_json) {
-    PrintJson({{"buckets", buckets}, {"clock_lag_s", ToSeconds(lag)}});
+    PrintJson({{"buckets", buckets}, {"clock_lag_s", ToSeconds(summary.clock_lag)}});
   } else {
     absl::PrintF("%s", text);
   }

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "base/version.h"
+#include "cli/expiration_state.h"
 #include "cli/meta_connection.h"
 #include "cli/metadata_output.h"
 #include "cli/redundancy_request.h"
@@ -22,6 +23,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kMetaTimeout = 5s;
+// A group that is down delays the command by this much.
+constexpr Duration kExpirationTimeout = 2s;
 
 json DescribeProcesses(const std::vector<ProcessHealth>& processes) {
   json entries = json::array();
@@ -106,6 +109,12 @@ json DescribeUpgrade(const proto::ClusterView& view) {
   return {{"awaits_processes", awaits_processes}, {"nodes_awaiting_manifests", node_count}};
 }
 
+json DescribeExpiration(const absl::StatusOr<ExpirationDelays>& delays) {
+  if (!delays.ok()) return nullptr;
+  return {{"suspended_bucket_count", delays->suspended_bucket_count},
+          {"clock_lag_s", ToSeconds(delays->clock_lag)}};
+}
+
 bool HasLeader(const RoleHealth& role) {
   return std::ranges::any_of(role.processes, &ProcessHealth::is_leader);
 }
@@ -122,7 +131,7 @@ std::string DescribeReadiness(const std::vector<ProcessHealth>& nodes, const Rol
 void PrintStatus(const json& status, const std::string& readiness,
                  const std::vector<RoleHealth>& roles, const std::vector<ProcessHealth>& disks,
                  const GroupHealth& groups, const proto::RedundancyReport& redundancy,
-                 const SpaceReport& space_report) {
+                 const SpaceReport& space_report, const ExpirationDelays& expiration) {
   const json& space = status["space"];
   const auto count = [&](const char* name) { return space[name].get<int64_t>(); };
   const auto size = [&](const char* name) { return FormatByteSize(space[name]); };
@@ -151,6 +160,8 @@ void PrintStatus(const json& status, const std::string& readiness,
                FormatByteSize(usage.free_bytes), SummarizeStates(disks));
   for (const auto& [title, text] : DescribeSpaceReport(space_report))
     absl::PrintF("%-11s%s\n", title, text);
+  for (const std::string& text : DescribeExpirationDelays(expiration))
+    absl::PrintF("Expiration %s\n", text);
   absl::PrintF("Objects    %d, %s\n", count("object_count"), size("object_bytes"));
   absl::PrintF("Replicated %d blocks, %s\n", count("replicated_block_count"),
                size("replicated_bytes"));
@@ -193,7 +204,14 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   const auto fetch_space = [&]() -> Task<void> {
     space = co_await FetchSpaceReport(connection.groups, connection.cluster);
   };
+  absl::StatusOr<ExpirationDelays> expiration;
+  const auto fetch_expiration = [&, cluster = view.cluster()]() -> Task<void> {
+    // A meta of the previous version does not know the request.
+    if (cluster.format_version() < kProtocolVersion) co_return;
+    expiration = co_await FetchExpirationDelays(connection.groups, cluster, kExpirationTimeout);
+  };
   std::vector<Task<void>> requests;
+  requests.push_back(fetch_expiration());
   requests.push_back(fetch_space());
   requests.push_back(fetch_redundancy());
   requests.push_back(probe_groups());
@@ -207,6 +225,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
                  {"upgrade", DescribeUpgrade(view)},
                  {"archiver_epoch", view.archiver().epoch()},
                  {"redundancy", DescribeRedundancyCounts(redundancy)},
+                 {"expiration", DescribeExpiration(expiration)},
                  {"nodes", DescribeNodes(nodes.processes, context.config, connection.cluster)},
                  {"metas", DescribeProcesses(metas.processes)},
                  {"metadata_groups", DescribeGroups(groups)},
@@ -218,7 +237,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
     PrintJson(status);
   } else {
     PrintStatus(status, readiness, {nodes, metas, archivers, gateways},
-                ListDiskHealth(connection.cluster), groups, redundancy, space);
+                ListDiskHealth(connection.cluster), groups, redundancy, space, expiration.value_or(ExpirationDelays()));
   }
   co_return absl::OkStatus();
 }

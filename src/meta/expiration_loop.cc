@@ -48,7 +48,7 @@ Task<void> RunExpirationLoop(ExpirationHooks hooks) {
   TimePoint reported_until = Clock::now();
   while (true) {
     bool has_more = false;
-    if (!hooks.is_writer() || !hooks.has_clock()) {
+    if (!hooks.is_writer()) {
       reported_until = Clock::now();
     } else if (hooks.may_run()) {
       proto::ExpireRecordsRequest request;

@@ -11,7 +11,6 @@ namespace stripeline {
 
 struct ExpirationHooks {
   std::function<bool()> is_writer;
-  std::function<bool()> has_clock;
   std::function<bool()> may_run;
   // Returns the serialized response.
   std::function<Task<absl::StatusOr<std::string>>(const proto::ExpireRecordsRequest&)> run_step;

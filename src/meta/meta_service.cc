@@ -15,7 +15,6 @@
 #include "metadata/bucket_usage.h"
 #include "metadata/compaction_index.h"
 #include "metadata/digest_index.h"
-#include "metadata/expiration_clock.h"
 #include "metadata/history.h"
 #include "metadata/state_machine.h"
 
@@ -335,11 +334,6 @@ Task<void> MetaService::ExpireRecordsForever() {
     co_return co_await RunTransaction(request);
   };
   return RunExpirationLoop({.is_writer = [this] { return UpdateWriterState(); },
-                            .has_clock =
-                                [this] {
-                                  return metadata::HasExpirationClock(
-                                      metadata::Reader(*store_.GetLocalSnapshot()));
-                                },
                             .may_run = [this] { return MayRemoveRecords(); },
                             .run_step = run_step});
 }

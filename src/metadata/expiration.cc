@@ -124,8 +124,12 @@ absl::StatusOr<proto::ExpireRecordsResponse> ExpireRecords(
     Transaction& state, const proto::ExpireRecordsRequest& request) {
   proto::ExpireRecordsResponse response;
   response.set_finished(true);
+  if (!HasExpirationClock(state)) {
+    // `elapsed_ms` predates the clock, and would put it in the future.
+    if (MayStartExpirationClock(state)) StartExpirationClock(state);
+    return response;
+  }
   proto::CursorRecord& cursors = state.GetCursors();
-  if (cursors.expiration_clock_unix_ms() == 0) return response;
   cursors.set_expiration_clock_unix_ms(AdvanceExpirationClock(
       cursors.expiration_clock_unix_ms(), request.elapsed_ms(), state.now_unix_ms()));
   // The operator may have yet to repeat a longer retention that the recovery has lost.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/version.h"
+
 namespace stripeline::metadata {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr int64_t kSlewDivisor = 10;
 
 bool HasExpirationClock(const Reader& state) {
   return state.GetOrDefault<proto::CursorRecord>(kCursorKey).expiration_clock_unix_ms() != 0;
+}
+
+bool MayStartExpirationClock(const Reader& state) {
+  return state.GetOrDefault<proto::ClusterRecord>(kClusterKey).format_version() >= kProtocolVersion;
 }
 
 void StartExpirationClock(Transaction& state) {

@@ -5,7 +5,8 @@
 // clock and follows a step of cluster time only slowly. A record is due once both clocks say so,
 // and its age starts at the later of the two.
 //
-// Time in which a group is down looks like a step, and delays expiration by as much at first.
+// The clock runs from the group's creation or upgrade on, so it also guards the first rule. The time
+// of that moment is trusted. Time in which a group is down looks like a step, and delays expiration by as much at first.
 
 #include <cstdint>
 
@@ -18,6 +19,10 @@ namespace stripeline::metadata {
 inline constexpr Duration kExpirationClockTolerance = 1min;
 
 bool HasExpirationClock(const Reader& state);
+
+// False until the cluster is initialized and no process of the previous version is left, which
+// would not advance the clock.
+bool MayStartExpirationClock(const Reader& state);
 
 // Has no effect if the clock exists.
 void StartExpirationClock(Transaction& state);

@@ -268,6 +268,49 @@ TEST_F(ExpirationTest, ObjectsFromAClockThatIsBehindDoNotLookOld) {
   EXPECT_THAT(ListKeys(), IsEmpty());
 }
 
+TEST_F(ExpirationTest, FirstStepStartsTheClockWithoutTheEarlierUptime) {
+  RunStep(1h);
+  EXPECT_EQ(Call(proto::GetExpirationStatusRequest()).clock_unix_ms(), environment_.now_unix_ms);
+}
+
+TEST_F(ExpirationTest, FirstRuleUnderAClockThatIsAheadRemovesNothing) {
+  RunFor(1s);
+  PutObject("a");
+  AdvanceTime(365 * kDay);
+  SetRules({MakeExpiration("", 2)});
+  RunFor(kDay);
+  EXPECT_THAT(ListKeys(), ElementsAre("a"));
+  AdvanceTime(-365 * kDay);
+  RunFor(2 * kDay);
+  EXPECT_THAT(ListKeys(), IsEmpty());
+}
+
+TEST_F(ExpirationTest, ObjectFromAClockThatWasBehindBeforeTheFirstRuleDoesNotLookOld) {
+  RunFor(1s);
+  AdvanceTime(-365 * kDay);
+  PutObject("a");
+  AdvanceTime(365 * kDay);
+  SetRules({MakeExpiration("", 2)});
+  RunFor(kDay);
+  EXPECT_THAT(ListKeys(), ElementsAre("a"));
+  RunFor(2 * kDay);
+  EXPECT_THAT(ListKeys(), IsEmpty());
+}
+
+TEST_F(ExpirationTest, FirstRetentionUnderAClockThatIsBehindLastsItsTime) {
+  RunFor(1s);
+  AdvanceTime(-365 * kDay);
+  SetRetention(2 * kDay);
+  PutObject("a");
+  DeleteObject("a");
+  AdvanceTime(365 * kDay);
+  Call(proto::ResetExpirationClockRequest());
+  RunFor(kDay);
+  EXPECT_EQ(GetSpace().retained_object_count(), 1);
+  RunFor(kDay);
+  EXPECT_EQ(GetSpace().retained_object_count(), 0);
+}
+
 TEST_F(ExpirationTest, OutageIsMadeUpSlowlyOrByTheOperator) {
   SetRules({MakeExpiration("", 1)});
   PutObject("a");

@@ -14,6 +14,7 @@ from support.backups import create_backup, wait_until_unfrozen
 from support.cluster import DEFAULT_TIMEOUT_S, Cluster, wait_until
 from support.compaction import get_rewritten_bytes, wait_for_compaction
 from support.meta_groups import restore_group
+from support.monitoring import get_status_line
 from support.objects import upload_objects, verify_objects
 from support.s3 import create_bucket, delete_objects, expect_error, read_object
 from support.storage import list_records, list_stripes, run_fsck, wait_until_evacuated
@@ -254,6 +255,10 @@ def test_restore_keeps_retained_objects_and_suspends_the_rules_that_it_brings_ba
         for entry in cluster.run_json("lifecycle", "status")["buckets"]
     }
     assert states[bucket] == "suspended"
+    wait_until(
+        lambda: get_status_line(cluster, "Expiration").startswith("suspended in 1 buckets"),
+        "the suspension in status",
+    )
     assert cluster.run_json("lifecycle", "resume")["resumed"] == [bucket]
     wait_until(lambda: not list_classes(s3, bucket), "the expiration by the resumed rule")
     assert undelete(cluster, bucket, "--prefix", "deleted/") == {"undeleted": len(deleted)}

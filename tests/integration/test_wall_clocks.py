@@ -9,6 +9,7 @@ import pytest
 from support.archival import BLOCK_SIZE, BUCKET, run_job, upload_blocks
 from support.cluster import Cluster, wait_until
 from support.fake_clock import FakeClock
+from support.monitoring import get_status_line, list_names
 from support.objects import verify_objects
 from support.s3 import read_object
 
@@ -125,3 +126,24 @@ def test_gateway_archiver_and_node_with_a_wrong_clock(
         MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]}, **active
     )
     assert read_object(s3, BUCKET, "active") == b"part"
+
+
+def test_status_shows_a_step_before_the_first_retention(create_cluster, tmp_path: Path) -> None:
+    cluster = create_cluster(rack_count=3, nodes_per_rack=1)
+    cluster.create_s3_client().create_bucket(Bucket=BUCKET)
+    clock = FakeClock(cluster, tmp_path / "clock")
+    clock.restart(*list_names(cluster, "meta"))
+
+    def get_lag_days() -> int:
+        return int(round(cluster.run_json("lifecycle", "status")["clock_lag_s"] / DAY_S))
+
+    # The lag is exactly zero while no clock runs.
+    wait_until(lambda: cluster.run_json("lifecycle", "status")["clock_lag_s"], "a running clock")
+    clock.set_offset(30 * DAY_S)
+    wait_until(lambda: get_lag_days() == 30, "the step of cluster time")
+    assert not get_status_line(cluster, "Expiration")
+
+    cluster.run("retention", "set", "--bucket", BUCKET, "1h")
+    wait_until(lambda: "sync-clock" in get_status_line(cluster, "Expiration"), "the lag in status")
+    cluster.run("lifecycle", "sync-clock")
+    wait_until(lambda: get_lag_days() == 0, "the confirmation of cluster time")
