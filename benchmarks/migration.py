@@ -12,6 +12,7 @@ import json
 import math
 import random
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -24,9 +25,8 @@ from support.storage import get_space, wait_until_settled
 
 RACK_COUNT = 8
 NODES_PER_RACK = 2
-# Of disks as small as these. That of a real disk is at most 4 GiB.
-RESERVE_FRACTION = 0.1
 COPY = "copy --metadata --checksum --transfers 32 --s3-storage-class STANDARD_IA"
+CLEANUP = "backend cleanup -o max-age=0s new:media"
 
 
 def create_files(directory: Path, total_bytes: int) -> None:
@@ -50,9 +50,9 @@ def format_remote(name: str, endpoint: str, access_key: str, secret_key: str) ->
     )
 
 
-def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) -> dict[str, Any]:
+def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int, final_wait_s: float) -> dict[str, Any]:
     environment = cluster.get_environment()
-    command = [*rclone, *COPY.split(), "--retries=1", source, "new:media"]
+    command = [*rclone, *COPY.split(), "--order-by=size,desc", "--retries=1", source, "new:media"]
     start_time = time.monotonic()
     with subprocess.Popen(command, env=environment) as process:
         try:
@@ -61,10 +61,13 @@ def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) 
             process.kill()
     cluster.stop("archiver0", "archiver1")
     cluster.start()
-    subprocess.check_call(command, env=environment)
+    subprocess.check_call([*rclone, *CLEANUP.split()], env=environment)
+    if subprocess.call(command, env=environment) != 0:
+        sys.exit(f"rclone failed: space={get_space(cluster)}")
     elapsed_s = time.monotonic() - start_time
     subprocess.check_call([*rclone, "check", "--download", source, "new:media"], env=environment)
     wait_until(lambda: get_space(cluster)["stripe_count"], "the first stripe")
+    time.sleep(final_wait_s)
     wait_until_settled(cluster)
     space = get_space(cluster)
     assert space["object_bytes"] == total_bytes, space
@@ -85,16 +88,16 @@ def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size-mib", type=int, default=2000)
-    parser.add_argument("--capacity-factor", type=float, default=1.6, help="usable space / source")
+    parser.add_argument("--capacity-factor", type=float, default=1.6, help="disks / source")
     parser.add_argument("--link-share", type=float, default=0.3, help="of 10 Gbit/s")
     parser.add_argument("--weed", type=Path, help="the SeaweedFS executable")
+    parser.add_argument("--final-wait", type=float, default=0, help="seconds, for the last round")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         create_files(files := directory / "files", arguments.size_mib * MIB)
         total_bytes = sum(path.stat().st_size for path in files.iterdir())
-        usable_bytes = arguments.capacity_factor * total_bytes / RACK_COUNT / NODES_PER_RACK
-        capacity = int(usable_bytes / (1 - RESERVE_FRACTION))
+        capacity = int(arguments.capacity_factor * total_bytes / RACK_COUNT / NODES_PER_RACK)
         cluster = Cluster(
             directory / "cluster",
             rack_count=RACK_COUNT,
@@ -120,7 +123,7 @@ def main() -> None:
             )
             source = "old:media"
             subprocess.check_call([*rclone, "move", files, source], env=cluster.get_environment())
-        print(json.dumps(migrate(cluster, rclone, source, total_bytes)))
+        print(json.dumps(migrate(cluster, rclone, source, total_bytes, arguments.final_wait)))
 
 
 if __name__ == "__main__":

@@ -17,8 +17,13 @@ constexpr Duration kPollInterval = 500ms;
 constexpr uint64_t kFreeSpaceDivisor = 16;
 constexpr Duration kMaxWaitTime = 10min;
 constexpr Duration kIdleTime = 2s;
+// A backlog is final after it has not changed for this long. Uploads may be waiting for it if it
+// takes the fraction of the free space above.
+constexpr Duration kFinalIdleTime = 30s;
+constexpr Duration kScarceFinalIdleTime = 5s;
 constexpr size_t kMaxSegmentBlockCount = 2'000'000;
-// After a round that has archived nothing, the next waits for twice as long as the last one.
+// After a failed round, or a final one that has archived nothing, the next waits for twice as long
+// as the last one.
 constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 30s;
 
@@ -26,15 +31,20 @@ constexpr Duration kMaxRetryDelay = 30s;
 
 Task<void> BacklogArchiver::RunForever() {
   for (Duration retry_delay = kMinRetryDelay;;) {
-    co_await WaitUntilDue();
+    const Round round = co_await WaitUntilDue();
     Semaphore::Permit lock = co_await link_lock_.Acquire();
     if (is_suspending_) continue;
     stop_source_ = {};
-    const absl::StatusOr<bool> has_archived = co_await ArchiveBacklog();
+    const absl::StatusOr<bool> has_archived = co_await ArchiveBacklog(round);
     co_await services_.attempts.ClearPool();
     lock.Release();
     if (has_archived.value_or(false) || stop_source_.stop_requested()) {
       retry_delay = kMinRetryDelay;
+      continue;
+    }
+    if (has_archived.ok() && round != Round::kFinal) {
+      unsuccessful_round_ = round;
+      co_await Sleep(kPollInterval);
       continue;
     }
     if (!has_archived.ok()) {
@@ -54,20 +64,19 @@ Task<Semaphore::Permit> BacklogArchiver::Suspend() {
   co_return lock;
 }
 
-Task<void> BacklogArchiver::WaitUntilDue() {
-  TimePoint start_time = Clock::now();
-  TimePoint change_time = start_time;
-  for (int64_t previous_bytes = 0;; co_await Sleep(kPollInterval)) {
+Task<BacklogArchiver::Round> BacklogArchiver::WaitUntilDue() {
+  for (TimePoint start_time = Clock::now();; co_await Sleep(kPollInterval)) {
     const proto::SpaceCounters space = co_await FetchSpace();
     const TimePoint now = Clock::now();
-    if (std::exchange(previous_bytes, space.backlog_bytes()) != space.backlog_bytes()) {
-      change_time = now;
+    if (std::exchange(backlog_bytes_, space.backlog_bytes()) != space.backlog_bytes()) {
+      change_time_ = now;
+      unsuccessful_round_ = Round::kNone;
     }
     if (space.backlog_block_count() == 0) {
       start_time = now;
-    } else if (IsBatchLarge(space) || now - change_time >= kIdleTime ||
-               now - start_time >= kMaxWaitTime) {
-      co_return;
+    } else if (const Round round = ChooseRound(space, now - start_time);
+               round > unsuccessful_round_) {
+      co_return round;
     }
   }
 }
@@ -88,15 +97,24 @@ Task<proto::SpaceCounters> BacklogArchiver::FetchSpace() {
   co_return space;
 }
 
-bool BacklogArchiver::IsBatchLarge(const proto::SpaceCounters& space) const {
+BacklogArchiver::Round BacklogArchiver::ChooseRound(const proto::SpaceCounters& space,
+                                                    Duration wait_time) const {
   const Topology& topology = watcher_.topology();
+  const Duration idle_time = Clock::now() - change_time_;
+  const bool is_space_scarce =
+      std::cmp_greater(space.backlog_bytes(), SumFreeBytes(topology) / kFreeSpaceDivisor);
+  if (idle_time >= (is_space_scarce ? kScarceFinalIdleTime : kFinalIdleTime)) return Round::kFinal;
+  if (is_space_scarce || idle_time >= kIdleTime || wait_time >= kMaxWaitTime) {
+    return Round::kByLength;
+  }
   const auto rack_count = static_cast<int64_t>(topology.rack_count());
   const int64_t triple_count = rack_count * (rack_count - 1) * (rack_count - 2) / 6;
-  return space.backlog_block_count() >= triple_count * services_.group_monitor.group_count() ||
-         std::cmp_greater(space.backlog_bytes(), SumFreeBytes(topology) / kFreeSpaceDivisor);
+  return space.backlog_block_count() >= triple_count * services_.group_monitor.group_count()
+             ? Round::kByLocality
+             : Round::kNone;
 }
 
-Task<absl::StatusOr<bool>> BacklogArchiver::ArchiveBacklog() {
+Task<absl::StatusOr<bool>> BacklogArchiver::ArchiveBacklog(Round round) {
   if (!services_.directory.is_settled()) co_return false;
   CO_RETURN_IF_ERROR(
       CheckClusterFitsStripe(services_.directory.topology(), services_.config.max_pieces_per_rack));
@@ -107,6 +125,9 @@ Task<absl::StatusOr<bool>> BacklogArchiver::ArchiveBacklog() {
                                                    .is_backlog_only = true});
   CO_ASSIGN_OR_RETURN(Segment segment, co_await loader.LoadSegment(kMaxSegmentBlockCount));
   if (segment.blocks.size() < kStripeBlockCount) co_return false;
+  segment.padding = {
+      .regroups_by_length = round != Round::kByLocality,
+      .max_parity_ratio = round == Round::kFinal ? kUselessParityRatio : kPaddedParityRatio};
   spdlog::info("Archiving STANDARD_IA uploads: block_count={} bytes={}", segment.selected_blocks,
                segment.selected_bytes);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<BatchRun> run,

@@ -29,14 +29,25 @@ class BacklogArchiver {
   const BatchRun* current_run() const { return run_.get(); }
 
  private:
-  Task<void> WaitUntilDue();
+  // Padding is permanent, so a round accepts it only as later blocks become unlikely.
+  enum class Round : uint8_t {
+    kNone,
+    kByLocality,  // Leaves padded stripes for a later round.
+    kByLength,    // Regroups their blocks by length, and leaves those that are still padded.
+    kFinal,       // Archives every stripe that frees space.
+  };
+
+  Task<Round> WaitUntilDue();
   Task<proto::SpaceCounters> FetchSpace();
-  bool IsBatchLarge(const proto::SpaceCounters& space) const;
+  Round ChooseRound(const proto::SpaceCounters& space, Duration wait_time) const;
   // Returns whether it has archived a block.
-  Task<absl::StatusOr<bool>> ArchiveBacklog();
+  Task<absl::StatusOr<bool>> ArchiveBacklog(Round round);
 
   LeaderServices& services_;
   const ClusterViewWatcher& watcher_;
+  int64_t backlog_bytes_ = 0;
+  TimePoint change_time_;                   // Of `backlog_bytes_`.
+  Round unsuccessful_round_ = Round::kNone;  // The last since then that has archived nothing.
   Semaphore link_lock_{1};
   bool is_suspending_ = false;
   std::stop_source stop_source_;

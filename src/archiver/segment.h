@@ -6,6 +6,7 @@
 
 #include "archiver/block_table.h"
 #include "scheduling/batch_types.h"
+#include "striping/stripe_policy.h"
 
 namespace stripeline {
 
@@ -14,6 +15,7 @@ struct Segment {
   BlockTable table;
   std::vector<Block> blocks;
   std::vector<std::array<BlockIndex, kStripeBlockCount>> listed_stripes;
+  PaddingLimits padding;
   // Blocks that are old enough and yet not among `blocks`.
   std::vector<SkipSummary> skipped;
   // Of `blocks` and `skipped`.

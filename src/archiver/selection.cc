@@ -86,7 +86,8 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
                     .striping = {.policy = ParseStripePolicy(selection.stripe_policy()).value(),
                                  .seed = seed,
                                  .max_pieces_per_rack = config.max_pieces_per_rack,
-                                 .listed_stripes = segment.listed_stripes}},
+                                 .listed_stripes = segment.listed_stripes,
+.padding = segment.padding}},
           .concurrency_factor = config.concurrency_factor};
 }
 

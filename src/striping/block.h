@@ -54,7 +54,7 @@ struct StripeGroup {
 
 enum class SkipReason : uint8_t {
   kRemainder,      // Fewer than ten blocks were left.
-  kNoSpaceFreed,   // The stripe's parities would be as large as its spare replicas.
+  kNoSpaceFreed,   // The stripe's parities would reach PaddingLimits::max_parity_ratio.
   kNoLiveReplica,  // Every holder is dead.
 };
 

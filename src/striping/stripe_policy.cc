@@ -1,6 +1,8 @@
 #include "striping/stripe_policy.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <utility>
 
 #include "placement/enum_names.h"
@@ -70,24 +72,49 @@ absl::Status AddListedStripes(size_t block_count, const StripingOptions& options
   return absl::OkStatus();
 }
 
-bool FreesSpace(const StripeGroup& stripe, std::span<const Block> blocks) {
-  uint64_t total_bytes = 0;
-  uint64_t max_length = 0;
-  for (const BlockIndex index : stripe.blocks) {
+bool ReachesParityRatio(std::span<const BlockIndex> members, std::span<const Block> blocks,
+                        double parity_ratio) {
+  double total_bytes = 0;
+  double max_length = 0;
+  for (const BlockIndex index : members) {
     total_bytes += blocks[index].length;
-    max_length = std::max<uint64_t>(max_length, blocks[index].length);
+    max_length = std::max<double>(max_length, blocks[index].length);
   }
-  return (kReplicaCount - 1) * total_bytes > kStripeParityCount * max_length;
+  return kStripeParityCount * max_length >= parity_ratio * total_bytes;
 }
 
-void SkipStripesThatFreeNoSpace(std::span<const Block> blocks, Striping& striping) {
-  std::erase_if(striping.stripes, [&](const StripeGroup& stripe) {
-    if (FreesSpace(stripe, blocks)) return false;
-    for (const BlockIndex index : stripe.blocks) {
-      striping.skipped.push_back({.block = index, .reason = SkipReason::kNoSpaceFreed});
+// Removes the stripes from `first_stripe` on that reach `parity_ratio`, and returns their blocks.
+std::vector<BlockIndex> RemovePaddedStripes(std::span<const Block> blocks, double parity_ratio,
+                                            size_t first_stripe, Striping& striping) {
+  std::vector<BlockIndex> indexes;
+  const auto removed = std::ranges::remove_if(
+      std::span(striping.stripes).subspan(first_stripe), [&](const StripeGroup& stripe) {
+        if (!ReachesParityRatio(stripe.blocks, blocks, parity_ratio)) return false;
+        indexes.insert(indexes.end(), stripe.blocks.begin(), stripe.blocks.end());
+        return true;
+      });
+  striping.stripes.resize(striping.stripes.size() - removed.size());
+  return indexes;
+}
+
+// Returns `indexes` by descending length. Skips each block that is too long for the next nine.
+std::vector<BlockIndex> OrderByLength(std::span<const Block> blocks, double max_parity_ratio,
+                                      std::vector<BlockIndex> indexes, Striping& striping) {
+  std::ranges::sort(indexes, std::greater(),
+                    [&](BlockIndex index) { return std::pair(blocks[index].length, index); });
+  std::vector<BlockIndex> ordered;
+  for (std::span<const BlockIndex> rest = indexes; !rest.empty();) {
+    const std::span members = rest.first(std::min(rest.size(), kStripeBlockCount));
+    if (members.size() == kStripeBlockCount &&
+        ReachesParityRatio(members, blocks, max_parity_ratio)) {
+      striping.skipped.push_back({.block = rest.front(), .reason = SkipReason::kNoSpaceFreed});
+      rest = rest.subspan(1);
+    } else {
+      ordered.insert(ordered.end(), members.begin(), members.end());
+      rest = rest.subspan(members.size());
     }
-    return true;
-  });
+  }
+  return ordered;
 }
 
 }  // namespace
@@ -110,6 +137,7 @@ absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const 
   } else {
     striping.stripes.reserve(blocks.size() / kStripeBlockCount);
     for (auto& indexes : ListReadableBlocks(topology, blocks, striping.skipped)) {
+      const size_t first_stripe = striping.stripes.size();
       if (options.policy == StripePolicy::kRandom) SeededRandom(options.seed).Shuffle(indexes);
       if (options.policy == StripePolicy::kLocality) {
         const LocalityInput input(topology, link_rates, blocks, options);
@@ -118,10 +146,19 @@ absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const 
         }
         indexes = GroupByLocality(input, indexes, striping.stripes);
       }
+      if (options.padding.regroups_by_length) {
+        std::ranges::copy(RemovePaddedStripes(blocks, kPaddedParityRatio, first_stripe, striping),
+                          std::back_inserter(indexes));
+        indexes =
+            OrderByLength(blocks, options.padding.max_parity_ratio, std::move(indexes), striping);
+      }
       GroupConsecutiveBlocks(indexes, striping);
     }
   }
-  SkipStripesThatFreeNoSpace(blocks, striping);
+  for (const BlockIndex index : RemovePaddedStripes(blocks, options.padding.max_parity_ratio,
+                                                    /*first_stripe=*/0, striping)) {
+    striping.skipped.push_back({.block = index, .reason = SkipReason::kNoSpaceFreed});
+  }
   return striping;
 }
 

@@ -22,6 +22,19 @@ enum class StripePolicy : uint8_t {
 absl::StatusOr<StripePolicy> ParseStripePolicy(std::string_view name);
 const char* GetStripePolicyName(StripePolicy policy);
 
+// A parity is as long as its stripe's longest block, so shorter blocks are *padded*. These are the
+// bytes of parity for each of data at which a stripe has a tenth of padding, and frees no space.
+inline constexpr double kPaddedParityRatio = 1.1 * kStripeParityCount / kStripeBlockCount;
+inline constexpr double kUselessParityRatio = kReplicaCount - 1;
+
+struct PaddingLimits {
+  // The blocks of stripes that reach kPaddedParityRatio are grouped again, by length alone. That
+  // costs up to three times the crossings.
+  bool regroups_by_length = false;
+  // A stripe that reaches this is skipped.
+  double max_parity_ratio = kUselessParityRatio;
+};
+
 struct StripingOptions {
   StripePolicy policy = StripePolicy::kLocality;
   uint64_t seed = 0;
@@ -35,6 +48,7 @@ struct StripingOptions {
   bool recombines = true;
   // The mean number of a stripe's pieces that should stay in slow racks.
   double slow_piece_count = 0;
+  PaddingLimits padding;
 };
 
 // Every block is in exactly one stripe or is skipped, except that kList omits unlisted blocks.

@@ -183,6 +183,33 @@ TEST_F(StripePolicyTest, ReportsWhyBlocksAreSkipped) {
               ElementsAre(Field(&SkippedBlock::reason, SkipReason::kNoLiveReplica)));
 }
 
+TEST_F(StripePolicyTest, PaddingLimitsOfASmallBatch) {
+  // Locality mixes four lengths, each of which fills two stripes, and one block is much longer.
+  blocks_.resize(81);
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    blocks_[index].length = index == 80 ? 6'400'000 : 1000U << (3 * (index % 4));
+  }
+  const auto count_padded = [&](const Striping& striping) {
+    return std::ranges::count_if(striping.stripes, [&](const StripeGroup& stripe) {
+      std::set<uint32_t> lengths;
+      for (const BlockIndex index : stripe.blocks) lengths.insert(blocks_[index].length);
+      return lengths.size() > 1;
+    });
+  };
+  EXPECT_GT(count_padded(Build().value()), 0);
+
+  PaddingLimits padding{.max_parity_ratio = kPaddedParityRatio};
+  const Striping postponed = Build({.padding = padding}).value();
+  EXPECT_LT(postponed.stripes.size(), 8);
+  EXPECT_EQ(postponed.skipped.size() + (kStripeBlockCount * postponed.stripes.size()), 81);
+
+  padding.regroups_by_length = true;
+  const Striping regrouped = Build({.padding = padding}).value();
+  EXPECT_EQ(regrouped.stripes.size(), 8);
+  EXPECT_EQ(count_padded(regrouped), 0);
+  EXPECT_THAT(regrouped.skipped, ElementsAre(Field(&SkippedBlock::block, 80)));
+}
+
 TEST_F(StripePolicyTest, ListKeepsItsOrderAndRejectsBadBlocks) {
   std::vector<std::array<BlockIndex, kStripeBlockCount>> listed = {{9, 8, 7, 6, 5, 4, 3, 2, 1, 0}};
   const StripingOptions options{.policy = StripePolicy::kList, .listed_stripes = listed};

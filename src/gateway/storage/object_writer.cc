@@ -133,7 +133,7 @@ void ObjectWriter::ChooseSizes(uint64_t added_bytes) {
   // The backlog is archived in small batches, in which only equal blocks avoid padding.
   sizes_.dedicated_bytes = std::min(
       sizes_.dedicated_bytes,
-      std::max({sizes_.packed_bytes, kMiB, std::bit_ceil((*size_ / kMaxBlocksPerWrite) + 1)}));
+      std::max(sizes_.packed_bytes, std::bit_ceil((*size_ / kMaxBlocksPerWrite) + 1)));
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
