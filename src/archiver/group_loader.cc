@@ -1,6 +1,8 @@
 #include "archiver/group_loader.h"
 
 #include <algorithm>
+#include <functional>
+#include <string>
 #include <utility>
 
 #include "archival/job_state.h"
@@ -24,6 +26,7 @@ absl::Status AppendBlock(const proto::BlockRecord& record, GroupId group, double
   block.read_rate = static_cast<float>(read_rate);
   block.group = static_cast<uint8_t>(group);
   block.is_packed = record.is_packed();
+  block.bucket_hash = static_cast<uint16_t>(std::hash<std::string>()(record.bucket()));
   segment.blocks.push_back(block);
   return absl::OkStatus();
 }

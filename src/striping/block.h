@@ -27,6 +27,8 @@ struct Block {
   ReplicaNodes holders = {kNoNode, kNoNode, kNoNode};
   uint8_t group = 0;       // The metadata group. The members of a stripe have the same.
   bool is_packed = false;  // Compaction rewrites it when some of its objects are deleted.
+  // A hash of the bucket. The blocks of one bucket in a batch tend to expire together.
+  uint16_t bucket_hash = 0;
 };
 
 // Returns whether an entry of Block::holders can be read.

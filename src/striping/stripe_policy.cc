@@ -7,6 +7,7 @@
 
 #include "placement/enum_names.h"
 #include "placement/random.h"
+#include "striping/bucket_partition.h"
 #include "striping/locality.h"
 #include "striping/recombination_grouping.h"
 
@@ -53,6 +54,20 @@ void GroupConsecutiveBlocks(std::span<const BlockIndex> indexes, Striping& strip
   for (const BlockIndex index : indexes) {
     striping.skipped.push_back({.block = index, .reason = SkipReason::kRemainder});
   }
+}
+
+// Appends to `stripes`, and returns the ungrouped blocks. Those of a part join the next one.
+std::vector<BlockIndex> GroupByBucketAndLocality(const LocalityInput& input,
+                                                 std::span<const Block> blocks,
+                                                 std::vector<BlockIndex> indexes,
+                                                 std::vector<StripeGroup>& stripes) {
+  std::vector<BlockIndex> ungrouped;
+  for (auto& part : PartitionByBucket(blocks, std::move(indexes), input.topology().rack_count())) {
+    part.insert(part.end(), ungrouped.begin(), ungrouped.end());
+    if (input.options().recombines) part = GroupForRecombination(input, std::move(part), stripes);
+    ungrouped = GroupByLocality(input, part, stripes);
+  }
+  return ungrouped;
 }
 
 absl::Status AddListedStripes(size_t block_count, const StripingOptions& options,
@@ -140,11 +155,8 @@ absl::StatusOr<Striping> BuildStripes(const Topology& topology, std::span<const 
       const size_t first_stripe = striping.stripes.size();
       if (options.policy == StripePolicy::kRandom) SeededRandom(options.seed).Shuffle(indexes);
       if (options.policy == StripePolicy::kLocality) {
-        const LocalityInput input(topology, link_rates, blocks, options);
-        if (options.recombines) {
-          indexes = GroupForRecombination(input, std::move(indexes), striping.stripes);
-        }
-        indexes = GroupByLocality(input, indexes, striping.stripes);
+        indexes = GroupByBucketAndLocality(LocalityInput(topology, link_rates, blocks, options),
+                                           blocks, std::move(indexes), striping.stripes);
       }
       if (options.padding.regroups_by_length) {
         std::ranges::copy(RemovePaddedStripes(blocks, kPaddedParityRatio, first_stripe, striping),

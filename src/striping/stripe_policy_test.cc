@@ -210,6 +210,31 @@ TEST_F(StripePolicyTest, PaddingLimitsOfASmallBatch) {
   EXPECT_THAT(regrouped.skipped, ElementsAre(Field(&SkippedBlock::block, 80)));
 }
 
+TEST_F(StripePolicyTest, OnlyLargeBucketsGetTheirOwnStripes) {
+  const auto count_mixed = [&](const Striping& striping) {
+    return std::ranges::count_if(striping.stripes, [&](const StripeGroup& stripe) {
+      return std::ranges::any_of(stripe.blocks, [&](BlockIndex index) {
+        return blocks_[index].bucket_hash != blocks_[stripe.blocks.front()].bucket_hash;
+      });
+    });
+  };
+  const auto count_one_core = [](const Striping& striping) {
+    return std::ranges::count(striping.stripes, kNoRack, &StripeGroup::alternate_rack);
+  };
+  blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 48'003);
+  const Striping one_bucket = Build().value();
+
+  for (size_t index = 0; index < blocks_.size(); ++index) blocks_[index].bucket_hash = index % 2;
+  const Striping two_buckets = Build().value();
+  ExpectPartition({});
+  EXPECT_LE(count_mixed(two_buckets), 9);
+  EXPECT_LE(count_one_core(two_buckets), count_one_core(one_bucket) + 48);
+
+  for (size_t index = 0; index < blocks_.size(); ++index) blocks_[index].bucket_hash = index % 500;
+  EXPECT_TRUE(std::ranges::equal(Build().value().stripes, one_bucket.stripes, {},
+                                 &StripeGroup::blocks, &StripeGroup::blocks));
+}
+
 TEST_F(StripePolicyTest, ListKeepsItsOrderAndRejectsBadBlocks) {
   std::vector<std::array<BlockIndex, kStripeBlockCount>> listed = {{9, 8, 7, 6, 5, 4, 3, 2, 1, 0}};
   const StripingOptions options{.policy = StripePolicy::kList, .listed_stripes = listed};
