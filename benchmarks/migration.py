@@ -50,7 +50,9 @@ def format_remote(name: str, endpoint: str, access_key: str, secret_key: str) ->
     )
 
 
-def migrate(cluster: Cluster, rclone: list[str], source: str, total_bytes: int, final_wait_s: float) -> dict[str, Any]:
+def migrate(
+    cluster: Cluster, rclone: list[str], source: str, total_bytes: int, final_wait_s: float
+) -> dict[str, Any]:
     environment = cluster.get_environment()
     command = [*rclone, *COPY.split(), "--order-by=size,desc", "--retries=1", source, "new:media"]
     start_time = time.monotonic()

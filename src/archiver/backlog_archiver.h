@@ -46,7 +46,7 @@ class BacklogArchiver {
   LeaderServices& services_;
   const ClusterViewWatcher& watcher_;
   int64_t backlog_bytes_ = 0;
-  TimePoint change_time_;                   // Of `backlog_bytes_`.
+  TimePoint change_time_;                    // Of `backlog_bytes_`.
   Round unsuccessful_round_ = Round::kNone;  // The last since then that has archived nothing.
   Semaphore link_lock_{1};
   bool is_suspending_ = false;

@@ -87,7 +87,7 @@ EngineOptions MakeEngineOptions(const proto::ArchiveSelection& selection, const 
                                  .seed = seed,
                                  .max_pieces_per_rack = config.max_pieces_per_rack,
                                  .listed_stripes = segment.listed_stripes,
-.padding = segment.padding}},
+                                 .padding = segment.padding}},
           .concurrency_factor = config.concurrency_factor};
 }
 

@@ -44,7 +44,8 @@ std::string DescribeRule(const proto::LifecycleRule& rule) {
 Task<absl::Status> ShowStatus(ClientContext& context) {
   MetaConnection connection(context);
   CO_ASSIGN_OR_RETURN(const auto lifecycles, co_await FetchLifecycles(connection));
-  CO_ASSIGN_OR_RETURN(const auto summary, co_await FetchExpirationSummary(connection.groups, kDefaultMetaTimeout));
+  CO_ASSIGN_OR_RETURN(const auto summary,
+                      co_await FetchExpirationSummary(connection.groups, kDefaultMetaTimeout));
   nlohmann::json buckets = nlohmann::json::array();
   std::string text = lifecycles.empty() ? "No bucket has lifecycle rules\n" : "";
   for (const auto& [bucket, lifecycle, is_suspended] : lifecycles) {

@@ -237,7 +237,8 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
     PrintJson(status);
   } else {
     PrintStatus(status, readiness, {nodes, metas, archivers, gateways},
-                ListDiskHealth(connection.cluster), groups, redundancy, space, expiration.value_or(ExpirationDelays()));
+                ListDiskHealth(connection.cluster), groups, redundancy, space,
+                expiration.value_or(ExpirationDelays()));
   }
   co_return absl::OkStatus();
 }

@@ -26,9 +26,9 @@ TEST(ExpirationLoopTest, TimeAsAFollowerDoesNotCount) {
     has_run.Set();
     co_return absl::UnavailableError("injected");
   };
-  Spawn(loop.executor(), RunExpirationLoop({.is_writer = is_writer,
-                                            .may_run = [] { return true; },
-                                            .run_step = run_step}));
+  Spawn(loop.executor(),
+        RunExpirationLoop(
+            {.is_writer = is_writer, .may_run = [] { return true; }, .run_step = run_step}));
   loop.Run(has_run.Wait());
   EXPECT_LE(excess_ms.value_or(1), 0);
 }

@@ -5,8 +5,9 @@
 // clock and follows a step of cluster time only slowly. A record is due once both clocks say so,
 // and its age starts at the later of the two.
 //
-// The clock runs from the group's creation or upgrade on, so it also guards the first rule. The time
-// of that moment is trusted. Time in which a group is down looks like a step, and delays expiration by as much at first.
+// The clock runs from the group's creation or upgrade on, so it also guards the first rule. The
+// time of that moment is trusted. Time in which a group is down looks like a step, and delays
+// expiration by as much at first.
 
 #include <cstdint>
 

@@ -131,9 +131,9 @@ void ObjectWriter::ChooseSizes(uint64_t added_bytes) {
   sizes_ = backend_.ChooseBlockSizes(added_bytes);
   if (!packing_class_.is_infrequent_access || sizes_.packed_bytes == 0 || !size_) return;
   // The backlog is archived in small batches, in which only equal blocks avoid padding.
-  sizes_.dedicated_bytes = std::min(
-      sizes_.dedicated_bytes,
-      std::max(sizes_.packed_bytes, std::bit_ceil((*size_ / kMaxBlocksPerWrite) + 1)));
+  sizes_.dedicated_bytes =
+      std::min(sizes_.dedicated_bytes,
+               std::max(sizes_.packed_bytes, std::bit_ceil((*size_ / kMaxBlocksPerWrite) + 1)));
 }
 
 uint64_t ObjectWriter::GetPlacementSeed() const {
