@@ -47,7 +47,7 @@ constexpr double kMaxMarginSlowedBlockCount = 0.04;
 
 StripingOptions ApplyStrategy(const BatchOptions& options) {
   StripingOptions striping = options.striping;
-  if (options.keeps_rack_margin.value_or(false) && !getenv("GROUP_BY_FOUR")) {
+  if (options.keeps_rack_margin.value_or(false)) {
     striping.max_pieces_per_rack = std::min(striping.max_pieces_per_rack, kPreferredPiecesPerRack);
   }
   if (striping.policy != StripePolicy::kLocality || options.strategy == Strategy::kAuto) {
@@ -234,7 +234,6 @@ absl::StatusOr<Batch> ChooseRackMargin(const Topology& topology, std::span<const
   }
   options.keeps_rack_margin = true;
   ASSIGN_OR_RETURN(Batch safer, GroupAndSolve(topology, link_rates, blocks, options));
-  if (getenv("FORCE_MARGIN")) return safer;
   const double makespan_s = ComputeMeanMakespan(topology, link_rates, safer);
   if (makespan_s <= kMaxMarginMakespanRatio * ComputeMinMakespan(topology, link_rates, blocks) &&
       safer.solution.slowed_block_count <= kMaxMarginSlowedBlockCount) {

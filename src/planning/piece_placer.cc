@@ -160,7 +160,7 @@ class PiecePlacer {
     main_racks_ = ChooseMainRacks(problem_, last_hops, slow_inputs);
     AddMainDestinations();
     PieceMatcher matcher(fixed, costs_.max_pieces_per_rack(),
-                         costs_.keeps_rack_margin() ? kLostMarginCost : static_cast<int64_t>([] { static const double value = getenv("CROWDING_COST") ? atof(getenv("CROWDING_COST")) : kCrowdingCost; return value; }()));
+                         costs_.keeps_rack_margin() ? kLostMarginCost : kCrowdingCost);
     for (size_t input = 0; input < kStripeBlockCount; ++input) {
       PieceMatcher::Options options = ListKeptOptions(input);
       if (const NodeId node = slow_holders[input]; node != kNoNode) {

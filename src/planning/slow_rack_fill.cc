@@ -87,7 +87,7 @@ double ComputeSlowPieceLimit(const Topology& topology) {
   const double timely_count =
       kShortRebuildSeconds * kRebuildLinkShare * slow_rate * kLostPiecesPerStripe / max_rack_bytes;
   const double needed_count = (fast_space.GetUsage() - kHighUsage) / kHighUsagePerPiece;
-  return std::min<double>([] { static const double value = getenv("SLOW_PIECE_LIMIT") ? atof(getenv("SLOW_PIECE_LIMIT")) : kFreeScatteredPieceCount; return value; }() + std::max(timely_count, needed_count),
+  return std::min<double>(kFreeScatteredPieceCount + std::max(timely_count, needed_count),
                           kStripePieceCount);
 }
 

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "planning/stripe_layout.h"
 #include "sim/forecast.h"
 
 namespace stripeline {
@@ -94,29 +93,8 @@ absl::Status ArchivalModel::SampleNight(double due_bytes) {
     const auto holders = placer.ChooseReplicas(random_.DrawBits(), block.length);
     if (!holders.ok()) return absl::OkStatus();
     workload.cold_blocks.push_back(
-        {.length = block.length, .holders = *holders, .is_packed = block.is_packed,
-         .bucket_hash = static_cast<uint16_t>(getenv("EXPIRY_DAYS") && MixBits(block.object_index) % 2 == 0)});
+        {.length = block.length, .holders = *holders, .is_packed = block.is_packed});
     sample_bytes += block.length;
-  }
-  // Each run of ten full blocks of an object gets two core racks, and a third for each pair.
-  for (size_t first = 0; getenv("VIDEO_RUNS") && first + kStripeBlockCount <= workload.cold_blocks.size(); ++first) {
-    const BlockContents& last = contents_[first + kStripeBlockCount - 1];
-    if (last.is_packed || contents_[first].is_packed || last.object_index != contents_[first].object_index ||
-        last.length != contents_[first].length) continue;
-    const Topology& topology = workload.topology;
-    std::vector<RackId> racks;
-    while (racks.size() < 7) {
-      const RackId rack = topology.rack_of(placer.ChooseReplicas(random_.DrawBits(), 1).value()[random_.DrawIndex(3)]);
-      if (std::ranges::count(racks, rack) == 0 && (racks.size() >= 5 || !IsSlowRack(topology, rack))) racks.push_back(rack);
-    }
-    const size_t offset = random_.DrawIndex(1000);
-    for (size_t input = 0; input < kStripeBlockCount; ++input) {
-      const auto get_node = [&](RackId rack) {
-        return topology.nodes_in_rack(rack)[(offset + input) % topology.nodes_in_rack(rack).size()];
-      };
-      workload.cold_blocks[first + input].holders = {get_node(racks[0]), get_node(racks[1]), get_node(racks[2 + (input / 2)])};
-    }
-    first += kStripeBlockCount - 1;
   }
   is_small_night_ = workload.cold_blocks.size() <= kMaxSmallNightBlockCount;
   EstimateCustomerLoad(scenario_, workload);
@@ -155,10 +133,6 @@ void ArchivalModel::AddStripes(double bytes, UplinkBudget* budget) {
       objects[input] = cluster_.CreateObjects(block.length, block.object_count,
                                               object_seed_ + block.object_index);
       objects[input].is_packed = block.is_packed;
-      if (budget != nullptr && getenv("EXPIRY_DAYS") && MixBits(block.object_index) % 2 == 0) {
-        objects[input].count = 1;
-        objects[input].next_delete_day = static_cast<float>(cluster_.day() + atoi(getenv("EXPIRY_DAYS")));
-      }
       owed_bytes_ -= cluster_.scale() * block.length;
     }
     cluster_.AddStripe(admission.plan, objects);

@@ -97,7 +97,7 @@ absl::StatusOr<std::vector<Block>> PlaceColdBlocks(const Scenario& scenario,
     const uint64_t length = lengths.empty() ? DrawSize(data.block_sizes, random)
                                             : lengths[random.DrawIndex(lengths.size())];
     ASSIGN_OR_RETURN(const ReplicaNodes holders, placer.ChooseReplicas(random.DrawBits(), length));
-    blocks.push_back({.length = static_cast<uint32_t>(length), .holders = holders, .bucket_hash = static_cast<uint16_t>(blocks.size() % static_cast<size_t>([] { static const double value = getenv("BUCKET_COUNT") ? atof(getenv("BUCKET_COUNT")) : 1; return value; }()))});
+    blocks.push_back({.length = static_cast<uint32_t>(length), .holders = holders});
     bytes += length;
   }
   return blocks;

@@ -28,7 +28,7 @@ size_t GetMinPartSize(size_t rack_count) {
 std::vector<std::vector<BlockIndex>> PartitionByBucket(std::span<const Block> blocks,
                                                        std::vector<BlockIndex> indexes,
                                                        size_t rack_count) {
-  const size_t min_size = static_cast<size_t>([] { static const double value = getenv("PART_SIZE_FACTOR") ? atof(getenv("PART_SIZE_FACTOR")) : 1; return value; }() * static_cast<double>(GetMinPartSize(rack_count)));
+  const size_t min_size = GetMinPartSize(rack_count);
   if (indexes.size() < 2 * min_size) return {std::move(indexes)};
 
   std::vector<std::pair<size_t, size_t>> counts(kHashCount);  // With the hash.

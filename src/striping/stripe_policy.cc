@@ -62,22 +62,6 @@ std::vector<BlockIndex> GroupByBucketAndLocality(const LocalityInput& input,
                                                  std::vector<BlockIndex> indexes,
                                                  std::vector<StripeGroup>& stripes) {
   std::vector<BlockIndex> ungrouped;
-  if (getenv("VIDEO_RUNS")) {
-    std::vector<BlockIndex> others;
-    for (std::span<const BlockIndex> rest = indexes; !rest.empty();) {
-      const auto get_rack = [&](BlockIndex index, size_t replica) { return input.GetRacks(index).racks[replica]; };
-      if (rest.size() >= kStripeBlockCount && std::ranges::all_of(rest.first(kStripeBlockCount), [&](BlockIndex index) {
-            return get_rack(index, 0) == get_rack(rest[0], 0) && get_rack(index, 1) == get_rack(rest[0], 1); })) {
-        stripes.push_back({.source_rack = get_rack(rest[0], 0), .alternate_rack = get_rack(rest[0], 1)});
-        std::ranges::copy(rest.first(kStripeBlockCount), stripes.back().blocks.begin());
-        rest = rest.subspan(kStripeBlockCount);
-      } else {
-        others.push_back(rest.front());
-        rest = rest.subspan(1);
-      }
-    }
-    indexes = std::move(others);
-  }
   for (auto& part : PartitionByBucket(blocks, std::move(indexes), input.topology().rack_count())) {
     part.insert(part.end(), ungrouped.begin(), ungrouped.end());
     if (input.options().recombines) part = GroupForRecombination(input, std::move(part), stripes);
