@@ -44,6 +44,9 @@ constexpr double kMaxOneCoreMakespanRatio = 0.9;
 constexpr double kMaxMarginMakespanRatio = 1.03;
 constexpr double kMaxMarginCrossingRatio = 1.03;
 constexpr double kMaxMarginSlowedBlockCount = 0.04;
+// Stripes that were not grouped for a margin get one by keeping their least read blocks in slow
+// racks. With more of those in a stripe, slow uplinks limit its rebuild.
+constexpr double kMaxAddedMarginSlowedBlockCount = 0.4;
 
 StripingOptions ApplyStrategy(const BatchOptions& options) {
   StripingOptions striping = options.striping;
@@ -224,30 +227,58 @@ absl::StatusOr<Batch> GroupAndSolve(const Topology& topology, std::span<const do
   return SolveStriping(topology, link_rates, blocks, options, std::move(striping));
 }
 
+bool IsMarginAffordable(const Topology& topology, std::span<const double> link_rates,
+                        const Batch& safer, const Batch& denser, double max_slowed_block_count) {
+  return ComputeMeanMakespan(topology, link_rates, safer) <=
+             kMaxMarginMakespanRatio * ComputeMeanMakespan(topology, link_rates, denser) &&
+         SumCrossRackBytes(topology, safer) <=
+             kMaxMarginCrossingRatio * SumCrossRackBytes(topology, denser) &&
+         safer.solution.slowed_block_count <=
+             denser.solution.slowed_block_count + max_slowed_block_count;
+}
+
+struct MarginChoice {
+  Batch batch;
+  bool may_add_margin = false;  // `batch` has none, but AddRackMargin() can succeed.
+};
+
 // Returns the batch with a margin after the loss of a rack, unless the one without is better.
-absl::StatusOr<Batch> ChooseRackMargin(const Topology& topology, std::span<const double> link_rates,
-                                       std::span<const Block> blocks, BatchOptions options) {
-  if (options.keeps_rack_margin || options.strategy != Strategy::kAuto ||
-      options.striping.max_pieces_per_rack <= kPreferredPiecesPerRack ||
-      !CheckClusterFitsStripe(topology, kPreferredPiecesPerRack).ok()) {
-    return GroupAndSolve(topology, link_rates, blocks, options);
-  }
-  options.keeps_rack_margin = true;
+absl::StatusOr<MarginChoice> ChooseRackMargin(const Topology& topology,
+                                              std::span<const double> link_rates,
+                                              std::span<const Block> blocks, BatchOptions options) {
+  const bool has_choice = !options.keeps_rack_margin && options.strategy == Strategy::kAuto &&
+                          options.striping.max_pieces_per_rack > kPreferredPiecesPerRack &&
+                          CheckClusterFitsStripe(topology, kPreferredPiecesPerRack).ok();
+  if (has_choice) options.keeps_rack_margin = true;
   ASSIGN_OR_RETURN(Batch safer, GroupAndSolve(topology, link_rates, blocks, options));
-  const double makespan_s = ComputeMeanMakespan(topology, link_rates, safer);
-  if (makespan_s <= kMaxMarginMakespanRatio * ComputeMinMakespan(topology, link_rates, blocks) &&
-      safer.solution.slowed_block_count <= kMaxMarginSlowedBlockCount) {
-    return safer;
+  if (!has_choice ||
+      (ComputeMeanMakespan(topology, link_rates, safer) <=
+           kMaxMarginMakespanRatio * ComputeMinMakespan(topology, link_rates, blocks) &&
+       safer.solution.slowed_block_count <= kMaxMarginSlowedBlockCount)) {
+    return MarginChoice{.batch = std::move(safer)};
   }
   options.keeps_rack_margin = false;
   ASSIGN_OR_RETURN(Batch denser, GroupAndSolve(topology, link_rates, blocks, options));
-  const bool is_free =
-      makespan_s <= kMaxMarginMakespanRatio * ComputeMeanMakespan(topology, link_rates, denser) &&
-      SumCrossRackBytes(topology, safer) <=
-          kMaxMarginCrossingRatio * SumCrossRackBytes(topology, denser) &&
-      safer.solution.slowed_block_count <=
-          denser.solution.slowed_block_count + kMaxMarginSlowedBlockCount;
-  return is_free ? std::move(safer) : std::move(denser);
+  if (IsMarginAffordable(topology, link_rates, safer, denser, kMaxMarginSlowedBlockCount)) {
+    return MarginChoice{.batch = std::move(safer)};
+  }
+  // The stripes of `denser` would slow no fewer blocks for a margin than those of `safer` do.
+  const bool may_add_margin = safer.solution.slowed_block_count <=
+                              denser.solution.slowed_block_count + kMaxAddedMarginSlowedBlockCount;
+  return MarginChoice{.batch = std::move(denser), .may_add_margin = may_add_margin};
+}
+
+// Plans the same stripes with a margin, if that is affordable. A sparse batch cannot be grouped
+// for one without losing second core racks. See journal/repair-layouts.md.
+void AddRackMargin(const Topology& topology, std::span<const double> link_rates,
+                   std::span<const Block> blocks, BatchOptions options, Batch& batch) {
+  options.keeps_rack_margin = true;
+  Batch safer{.solution = SolveBatch(topology, link_rates, blocks, batch.stripes, options)};
+  if (!IsMarginAffordable(topology, link_rates, safer, batch, kMaxAddedMarginSlowedBlockCount)) {
+    return;
+  }
+  batch.solution = std::move(safer.solution);
+  batch.keeps_rack_margin = true;
 }
 
 }  // namespace
@@ -256,7 +287,8 @@ absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const dou
                                    std::span<const Block> blocks, BatchOptions options) {
   RETURN_IF_ERROR(CheckClusterFitsStripe(topology, options.striping.max_pieces_per_rack));
   options.striping.slow_piece_count = ComputeSlowPieceTarget(topology);
-  ASSIGN_OR_RETURN(Batch best, ChooseRackMargin(topology, link_rates, blocks, options));
+  ASSIGN_OR_RETURN(MarginChoice choice, ChooseRackMargin(topology, link_rates, blocks, options));
+  Batch best = std::move(choice.batch);
   options.keeps_rack_margin = best.keeps_rack_margin;
   StripingOptions striping_options = ApplyStrategy(options);
   const auto try_striping = [&](Striping striping, double max_makespan_ratio) {
@@ -280,6 +312,7 @@ absl::StatusOr<Batch> PrepareBatch(const Topology& topology, std::span<const dou
                      BuildStripes(topology, link_rates, blocks, striping_options));
     try_striping(std::move(one_core), kMaxOneCoreMakespanRatio);
   }
+  if (choice.may_add_margin) AddRackMargin(topology, link_rates, blocks, options, best);
   return best;
 }
 
