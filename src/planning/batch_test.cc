@@ -91,6 +91,26 @@ TEST_F(BatchTest, StripesLieInFewRacksAndKeepAMarginAtTwoCrossings) {
   EXPECT_LT(cross_rack_bytes / kBlockLength / stripe_count, 2.1);
 }
 
+TEST_F(BatchTest, SparseBatchKeepsAMarginAtTheCrossingsOfOneWithout) {
+  blocks_.resize(2000);
+  const auto count_crowded = [&](const std::vector<Plan>& plans) {
+    return std::ranges::count_if(plans, [&](const Plan& plan) {
+      return GetLayout(plan).GetMaxPieceCount() > kPreferredPiecesPerRack;
+    });
+  };
+  const auto sum_cross_rack_bytes = [&](const std::vector<Plan>& plans) {
+    double bytes = 0;
+    for (const Plan& plan : plans)
+      bytes += static_cast<double>(ComputeCrossRackBytes(plan, topology_));
+    return bytes;
+  };
+  const std::vector<Plan> denser = PlanStripes(Prepare({.keeps_rack_margin = false}));
+  const std::vector<Plan> chosen = PlanStripes(Prepare());
+  EXPECT_GT(count_crowded(denser), 10);
+  EXPECT_EQ(count_crowded(chosen), 0);
+  EXPECT_LT(sum_cross_rack_bytes(chosen), 1.01 * sum_cross_rack_bytes(denser));
+}
+
 TEST_F(BatchTest, MetadataGroupsShareTheLinksAtNoCost) {
   const double makespan_s = Prepare().solution.makespan_s;
   blocks_ = PlaceBlocks(topology_, PlacementPolicy::kThreeRack, 4 * blocks_.size());
