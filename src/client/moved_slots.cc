@@ -181,7 +181,10 @@ Task<absl::StatusOr<SlotCoverage>> FetchSlotCoverage(MetaGroups& groups) {
 
 bool HaveSlotsMoved(const proto::SlotMap& map) {
   if (map.groups().empty()) return false;
-  const proto::SlotMap initial = MakeEvenSlotMap(std::ranges::max(map.groups()) + 1);
+  const uint32_t last_group = std::ranges::max(map.groups());
+  // A later group that has given all its slots away still owns their blocks.
+  if (!map.data_groups().empty() && std::ranges::max(map.data_groups()) > last_group) return true;
+  const proto::SlotMap initial = MakeEvenSlotMap(last_group + 1);
   return !map.target_groups().empty() || !map.unowned_slots().empty() ||
          !std::ranges::equal(map.groups(), initial.groups());
 }

@@ -35,6 +35,11 @@ TEST(SlotCoverageTest, FindsSlotsThatMoveBetweenAnswers) {
 TEST(MovedSlotsTest, OnlyTheMapOfANewClusterHasNoMovedSlot) {
   EXPECT_FALSE(HaveSlotsMoved(proto::SlotMap()));
   EXPECT_FALSE(HaveSlotsMoved(MakeEvenSlotMap(1)));
+  proto::SlotMap emptied = MakeEvenSlotMap(2);
+  emptied.add_data_groups(1);
+  EXPECT_FALSE(HaveSlotsMoved(emptied));
+  emptied.add_data_groups(2);
+  EXPECT_TRUE(HaveSlotsMoved(emptied));
   proto::SlotMap map = MakeEvenSlotMap(3);
   EXPECT_FALSE(HaveSlotsMoved(map));
   map.set_groups(0, 1);
