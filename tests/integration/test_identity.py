@@ -80,12 +80,14 @@ def test_node_refuses_the_certificate_of_another_node(create_cluster) -> None:
 
 
 def count_nodes_with(cluster: Cluster, contents: bytes) -> int:
+    def has_contents(path: Path) -> bool:
+        try:
+            return path.is_file() and contents in path.read_bytes()
+        except FileNotFoundError:  # The files of failed appends are being deleted.
+            return False
+
     return sum(
-        any(
-            contents in path.read_bytes()
-            for path in Path(node["data_directory"]).rglob("*")
-            if path.is_file()
-        )
+        any(map(has_contents, Path(node["data_directory"]).rglob("*")))
         for node in cluster.list_processes("node")
     )
 

@@ -308,7 +308,8 @@ def test_a_restored_group_loses_only_its_own_later_writes(create_cluster) -> Non
     kept = upload_objects(s3, bucket, [64 * KIB, KIB] * 6, "first")
     for group in [1, 0]:
         backup = create_backup(cluster, f"backup{group}")
-        later_bucket = create_bucket(s3)
+        later_bucket = f"later{group}"  # With a random name, one group could get all keys.
+        s3.create_bucket(Bucket=later_bucket)
         later = upload_objects(s3, later_bucket, [64 * KIB, KIB] * 6)
         files = set(list_piece_files(cluster))
         restore_group(cluster, group, backup)

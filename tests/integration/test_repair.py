@@ -53,7 +53,8 @@ def test_a_lost_rack_is_rebuilt_and_survives_the_loss_of_another(create_cluster)
 
     cluster.start()
     assert_healthy(cluster, objects)
-    assert len(list_piece_files(cluster)) == 6 * 14 + 30 * 3
+    # A repair that was running when the nodes returned may still leave a file to delete.
+    wait_until(lambda: len(list_piece_files(cluster)) == 6 * 14 + 30 * 3, "only the blocks' files")
 
 
 def test_a_metadata_group_that_is_down_stops_only_its_own_repair(create_cluster) -> None:
@@ -118,7 +119,7 @@ def test_wiped_and_rolled_back_nodes_are_repaired(create_cluster, tmp_path: Path
     cluster.start()
 
     assert_healthy(cluster, objects)
-    assert len(list_piece_files(cluster)) == 6 * 14 + 40 * 3
+    wait_until(lambda: len(list_piece_files(cluster)) == 6 * 14 + 40 * 3, "only the blocks' files")
 
 
 def test_scrub_finds_damage_that_nobody_reads(create_cluster) -> None:

@@ -7,8 +7,9 @@ from typing import Any
 
 from support.cluster import Cluster, wait_until
 from support.objects import upload_objects, verify_objects
+from support.polling import poll_until
 from support.s3 import KIB
-from support.storage import list_blocks, list_stripes
+from support.storage import get_space, list_blocks, list_stripes
 
 BLOCK_SIZE = 128 * KIB
 FIRST_PACKED_SIZE = 64 * KIB
@@ -36,11 +37,23 @@ def create_slow_topology(cap_bytes_per_s: float = 500e3, settings: str = "") -> 
 def upload_blocks(
     cluster: Cluster, sizes: Iterable[int], bucket: str = BUCKET, prefix: str = "object-"
 ) -> dict[str, bytes]:
-    """Uploads one object of each size, creating `bucket` if necessary."""
+    """Uploads one object of each size, creating `bucket` if necessary.
+
+    After a slow sync the gateway writes a block again. This then awaits the deletion of its first
+    files, unless a fault prevents that.
+    """
+
+    def count_slow_syncs() -> int:
+        return cluster.read_log("gateway0").count("has not synced after")
+
+    slow_sync_count = count_slow_syncs()
     s3 = cluster.create_s3_client()
     if bucket not in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]:
         s3.create_bucket(Bucket=bucket)
-    return upload_objects(s3, bucket, sizes, prefix)
+    objects = upload_objects(s3, bucket, sizes, prefix)
+    if count_slow_syncs() > slow_sync_count:
+        poll_until(lambda: not get_space(cluster)["tombstoned_copy_count"], timeout_s=5)
+    return objects
 
 
 def upload_mixed_blocks(

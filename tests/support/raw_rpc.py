@@ -49,7 +49,8 @@ def call_meta(
             cluster, caller, wait_for_writer(cluster), "MetaRequest", envelope
         )
         is_redirect = code == 0 and response.get(2)
-        return None if is_redirect else (code, response)
+        is_deposed = code != 0 and b"is not the metadata writer" in response.get(1, b"")
+        return None if is_redirect or is_deposed else (code, response)
 
     return wait_until(call_writer, f"the writer answers {request_type}")
 
