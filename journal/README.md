@@ -88,6 +88,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [Repair delay, maintenance and rebalancing](repair-delay.md)
 - [Compaction](compaction.md)
 - [Slot reuse, merged blocks and the order of compaction](slot-reuse.md)
+- [Stripes that die together](stripes-by-bucket.md)
 - [Layouts that are cheap to repair](repair-layouts.md)
 - [Slow racks hold their share](slow-rack-fill.md)
 - [Draining by decoding](drain-by-decoding.md)

@@ -43,7 +43,21 @@ A step cannot be told from an outage, so a cluster that was off for a day expire
 `lifecycle sync-clock`. Accepting any step that has lasted a day was the alternative: it ends the delay sooner, but then removes everything at once.
 Differences under a minute are closed at once, because each change of the writer loses a few seconds.
 
-Not guarded: a rollback that nobody detects, and clocks that are wrong when the cluster gets its first rule or retention.
+### Before the first rule
+
+The clock used to start with the first rule or retention, and so trusted the time of that moment. With all clocks a year ahead, that rule expired everything. With all a year behind, objects got old
+times without an age origin, even long before any rule.
+
+| Option | Verdict |
+|---|---|
+| Start at the latest time in the store, such as the last write | One write under the wrong clock defeats it |
+| Count no age from before the rule | Sound, but a rule would then take 30 days to expire year-old objects, unlike in S3 |
+| Refuse a rule whose request's `x-amz-date` disagrees | Signatures do so already, and the client may have the same time server |
+| **Run the clock from a group's creation or upgrade** | Chosen. Each group commits one small transaction a second, and an outage before the first rule now delays it too. |
+
+Three unit tests step the clock before the first rule or retention. `status` has an `Expiration` line for a lagging clock, if any bucket depends on it, and for suspended rules.
+
+Not guarded: a rollback that nobody detects, and clocks that are wrong at the creation or upgrade itself. The cluster then has no other evidence, so no test can expect anything better.
 
 ## Transitions
 

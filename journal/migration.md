@@ -41,8 +41,23 @@ That limit is one of small disks: the reserve of 20 TB is 0.02%. Letting these u
 
 The fault simulation passed 156 schedules, with rollbacks and groups too, when half of its keys were written as `STANDARD_IA`. That change is not kept.
 
-## Not done
+## Padding, and disks of exactly 1.6 times the store
 
-A round of few, unequal blocks is not postponed. In a store of 60 MiB, whose block size was still growing, the parity was 0.73 and 0.81 of the data, and in one of 10 MiB up to 1.55. The next step is to leave such stripes for a later round while space allows.
+A small round grouped by racks, whatever the lengths, and its padding stayed for good. Three changes, measured only together:
+
+- **Rounds accept padding late.** While the backlog grows, a stripe with over a tenth of padding waits for a later round. After 2 s without a change, or if space is scarce, such stripes' blocks are regrouped
+  by length alone, at up to three times the crossings. What is still padded is archived after 30 s, or 5 s if space is scarce. Always regrouping would cost a large migration crossings that a later round avoids.
+- **A store below 128 MiB had blocks of 1 MiB beside shorter packed ones.** They are now equal there too.
+- **The guide** aborts the uploads of a killed rclone, whose parts had taken the footprint to 1.50, and copies the largest objects first. The last object needs three replicas, and a video of a fiftieth of the store needs 0.03 more than the 1.44 that such disks offer.
+
+| From SeaweedFS, one run each | Before | After |
+|---|---|---|
+| 10 MiB: parity for each byte of data; footprint | 1.42; 2.51 | 0.40; 1.40 |
+| 60 MiB | 0.85; 2.83 | 0.40; 1.41 |
+| 1,200 MiB into disks of 1.6 times that, with their reserve | Both runs failed | 72 and 95 s, no refusal; 0.404; 1.42 |
+
+The footprints after are read 35 s later than those before, for the final round. Such a cluster ends 98% full, and most of that time is the last tenth, in over 40 rounds. Halving the reserve was rejected by reasoning: in a cluster of 16 nodes, a tenth of a disk holds about one block of the largest size.
+
+## Not done
 
 The dedicated blocks of an upload whose slot moves to another group before its commit lose the flag, and wait for a job. So do uploads during a rolling upgrade.

@@ -103,6 +103,25 @@ Time against the old layout, and racks a stripe; seeds 11 to 14, or 11 alone for
 | Comparing the two groupings by the slowest rack's solved time | Noise of 5% rejected a margin that cost 1%. The mean of the links' times by price is smooth. |
 | Always keeping the margin | machines-full-size: 3% longer and 0.18 slowed in place of 0.04. lab-two-rack: 19% longer and 1.29 slowed in place of 0.48. |
 
+## A margin for sparse batches
+
+15 to 22% of a sparse batch's stripes had four pieces in a rack. I had treated the limit of three as one decision for grouping and placing. Its cost was all in the grouping, which finds fewer second core racks.
+The placer can make room without a transfer, by keeping a stripe's least read block in a slow rack. The switches of these runs are in commit 9ea7dbb7.
+
+| machines-full-size, seed 1 | Without a margin | Job, s | Crossings | Slowed |
+|---|---|---|---|---|
+| Before | 16% | 38.6 | 2.11 | 0.60 |
+| Grouped and placed with three | None | 41.4 | 2.26 | 0.45 |
+| A fourth piece costs 700 in the matching, in place of 300 | 10% | 38.7 | 2.11 | 0.68 |
+| It costs 1,500, above a slow read | None | 38.6 | 2.11 | 0.83 |
+| **Grouped with four, placed with three** | **None** | 39.2 | 2.11 | 0.81 |
+
+Seeds 11 and 12 take 0 and 1% longer, and their racks' rebuilds as long as before, at 3.41 crossings in place of 3.38. A cost of 1,500 gave 3.47, and would apply to every batch. lab-thousand-nodes goes from 30% to none, for 0.9% in time.
+The choice costs one more solve, about 0.2 s on 2,400 nodes, and only a sparse batch pays it.
+
+**Two-rack placement with slow racks still has no margin** in 77% of its stripes. The same step leaves 2 to 3% at 1% more crossings, but doubles the slowed blocks, from 0.7 to 1.4. With two slow pieces a decode needs a slow uplink,
+and a rack's rebuild in lab-two-rack took 86 and 104 s in place of 63 and 68. So a batch takes the margin only for up to 0.4 more slowed blocks. `max_pieces_per_rack = 3` makes the other choice.
+
 ## The model of a rebuild
 
 It runs the product's repair planner and `TransferScheduler` after the job, on up to 20,000 of the lost stripes and replicas. It has its own loop in place of the

@@ -105,7 +105,7 @@ the delete condition of any shortened one. And a corrupt orphan of a lost block 
 
 ## Not built
 
-- **A video's blocks in the same stripes** is the best candidate of [the timeline](timeline.md#candidates). It needs gateways to give a run of blocks the same two racks, and helps only new data.
+- **A video's blocks in the same stripes** was [rejected](stripes-by-bucket.md).
 - **Updates for holes.** The difference is zero outside a block's holes, so zeroing and refilling them would cost about four crossings a byte at any threshold, for small objects too. New blocks would have to be cut to fit.
   It would also cover videos that are uploaded in parts of up to 16 MiB, which are packed and gain nothing from slot reuse.
 

@@ -40,6 +40,21 @@ is met only where a second piece costs little: a rebuild that still takes under 
 A node's time is projected from 550 pieces, and varies by several minutes. So 5% of the archived blocks, the least read, become slow to read; latency was not measured.
 [Hot replicas](hot-replicas.md) return one to fast racks if it becomes popular.
 
+## Is one piece the limit?
+
+A fifth of the disks with one of 14 pieces fill 0.31 times as fast as the others, which is the year's result. Higher limits (commit 9ea7dbb7), in the modelled year and in a job of 20 TB with a rack's loss; one seed:
+
+| Limit | Fast and slow racks after the year | Longest night | Slow pieces in the job | Hours for a rack of 670 TB |
+|---|---|---|---|---|
+| **1** | 81% and 28% | 4 h 32 min | 1.16 | 27 |
+| 1.3 | | | 1.46 | 27 |
+| 1.5 | | | 1.66 | 38 |
+| 2 | 75% and 50% | 4 h 32 min | 2.16 | 68 |
+| 2.8 | 72% and 63% | 4 h 33 min | 2.93 | 140 |
+
+Ten points are within reach, and no job gets slower, but a rack then takes six days again, against a goal of 30 hours. Up to 1.3 a rack's rebuild is unharmed; a node's missed its 45 minutes at 1.21, above.
+So rebuilds are the limit, and not archival's links.
+
 ## A small cluster, on real processes
 
 `benchmarks/slow_racks.py fill`, one run each on a busy machine: eight fast racks and two slow ones, eight rounds.

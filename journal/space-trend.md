@@ -32,3 +32,8 @@ A tombstone has the time of its block's first delete, so the age does not start 
 A tombstone without deleted bytes counts from its own time, because its objects may be deleted while it waits.
 
 Not counted: holes of open blocks, which are sealed within ten minutes; quarantined files; and the time that an object was retained.
+
+## The dashboard
+
+Neither Debian nor conda-forge has Grafana, so the dashboard has **not been rendered**. Its 22 queries were evaluated by Prometheus 2.34, which scraped the targets of `init` for 18 nodes and two metadata groups: during a job, and with a node down.
+Each returned series with the labels of its legend, and the counts and sizes agreed with `status`. All rules of `alerts.yml` evaluated without an error. Nothing had to change.

@@ -38,7 +38,7 @@ The script's figures, with a quarter of the objects deleted in a year: footprint
 | Reuse of every deleted block's slot | 1.463 | 2.6 |
 | A video's blocks in the same stripes, at 0.3; at 0.2 | 1.478; 1.457 | 0.4; 1.5 |
 
-The last is the best, and is not built: gateways would have to give a run of blocks the same two racks.
+The last is the best. With the real planner it [gains less](stripes-by-bucket.md).
 
 The model's figures, from `benchmarks/compaction_frontier.py`: means of the last sixth of the days, one seed. They predate the filling of slow racks and the merging of blocks.
 No night missed its window. The longest took 4 h 40 min.
@@ -50,10 +50,19 @@ No night missed its window. The longest took 4 h 40 min.
 | small-objects | `repair_share = 0.2`, 90 days | 0.2 | 2.12 | 0.65 |
 | | With archival's idle share | 0.6; 0.45; 0.2 | 2.13; 1.85; 1.76 | 0.70; 1.28; 1.64 |
 
-![Footprint against traffic](images/compaction-frontier.png)
-
 With slot reuse the uplinks are the limit from 0.2 down, so a lower threshold changes little. The same holds for small objects: the order by gain finds the
 threshold that the links afford. That sample has under 5,000 stripes, and its footprint swings by up to 0.1 between months.
+
+The plot has today's candidates, labelled with their thresholds; the default is 0.15. A cross marks a cluster that became full.
+
+![Footprint against traffic](images/compaction-frontier.png)
+
+| Scenario and thresholds | Footprint | Traffic |
+|---|---|---|
+| photos-and-videos, 0.15; 0.2; 0.3 | 1.477; 1.478; 1.529 | 1.53; 1.61; 1.01 |
+| small-objects, 0.15; 0.3; 0.45 | 1.765; 1.741; 1.851 | 1.63; 1.76; 1.28 |
+
+In both, the default lies at the end of the frontier that the uplinks afford, within the sample's noise.
 
 ## Against real processes
 
