@@ -16,6 +16,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [Filling the links of 2,400 nodes](full-size-job.md)
 - [Showing where a job's time went](job-report.md)
 - [When the machines limit a job](busy-machines.md)
+- [Traffic that the system handles badly](hard-traffic.md)
 
 ## Planning
 
