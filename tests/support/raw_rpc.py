@@ -12,6 +12,7 @@ from support.monitoring import get_address, wait_for_writer
 from support.protobuf_wire import Message, decode_message, encode_message
 
 PROTOCOL_NAME = "sl\x03"
+UNAVAILABLE = 14  # An absl status code.
 RPC_HEADER = struct.Struct("<4I")
 
 
@@ -49,8 +50,8 @@ def call_meta(
             cluster, caller, wait_for_writer(cluster), "MetaRequest", envelope
         )
         is_redirect = code == 0 and response.get(2)
-        is_deposed = code != 0 and b"is not the metadata writer" in response.get(1, b"")
-        return None if is_redirect or is_deposed else (code, response)
+        # As MetaClient does, this repeats a request that a busy or deposed writer has refused.
+        return None if is_redirect or code == UNAVAILABLE else (code, response)
 
     return wait_until(call_writer, f"the writer answers {request_type}")
 
