@@ -63,7 +63,7 @@ int main(int argument_count, char** arguments) {
     if (traffic->parsed()) return MeasureTraffic(config, traffic_options);
     const stripeline::ProcessConfig* process = config.FindProcess(name);
     if (process == nullptr) return absl::NotFoundError("no such process: name=" + name);
-    return load->parsed() ? LoadRecords(*process, options.counts)
+    return load->parsed() ? LoadRecords(*process, config.GetMetaGroupCount(), options.counts)
                           : MeasureLookups(config, process->address, options);
   }();
   if (!status.ok()) std::cerr << status.message() << '\n';

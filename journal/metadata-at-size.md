@@ -34,6 +34,11 @@ The debt stayed under a quarter of its limit, so the writer never slowed itself:
 prefetches were failing and the writer's loop was reading the disk; a profile showed 7% in reads. etcd grew to 1.7 GB, and so took half of the page cache.
 Next to try: a faster ZSTD level, a lower priority for compactions and lookups than for the apply, and keeping the entries out of etcd.
 
+## A billion objects
+
+The question for separate machines: do voters limited to 4 GiB serve a billion bulk-loaded objects through 15 minutes of random writes? A voter's disk has 24 GB and the tables
+take 88 GB, so the smallest cluster has six groups. The same voters then answer a second question: do 310,000 GETs/s keep a p99 under 200 ms beside 35,000 PUTs/s and a job?
+
 ## Projection
 
 At a billion objects the tables have one more level, and their filters and indexes, about 2 GB, no longer fit in 4 GiB beside etcd. A PUT then reads the disk once and a GET

@@ -8,11 +8,13 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <optional>
 
 #include "base/ids.h"
 #include "metadata/keys.h"
 #include "metadata/object_codec.h"
 #include "metadata/reader.h"
+#include "metadata/slots.h"
 #include "metalog/data_directory.h"
 #include "net/process_lock.h"
 #include "packing/frame.h"
@@ -29,6 +31,7 @@ constexpr uint32_t kNodeCount = 2400;
 // No running node has such an ID, so none finds a loaded copy missing.
 constexpr uint32_t kFirstNodeId = 1000;
 constexpr int kCopyCount = 3;
+constexpr std::string_view kHexDigits = "0123456789abcdef";
 constexpr uint64_t kBlockBytes = 64 * kMiB;
 constexpr uint64_t kMaxMeanObjectBytes = 256 * kKiB;
 
@@ -73,22 +76,51 @@ absl::Status ToStatus(const rocksdb::Status& status) {
   return status.ok() ? absl::OkStatus() : absl::InternalError(status.ToString());
 }
 
+std::string SetOwnerGroup(std::string_view id, GroupId group) {
+  return RawId::FromBytes(id)->WithOwnerGroup(group).ToBytes();
+}
+
+proto::BlockRecord MakeOwnedBlock(uint64_t index, uint64_t block_count, GroupId group) {
+  proto::BlockRecord block = MakeBlockRecord(index, block_count);
+  block.set_block_id(SetOwnerGroup(block.block_id(), group));
+  return block;
+}
+
+// Formats the generator's next ID as a UUID. Each replica calls this for the keys of all groups.
+std::string MakeObjectName(Generator& generator, uint64_t index, uint64_t object_count) {
+  const std::string id = generator.NextOrderedId(index, object_count);
+  std::string name = "00000000-0000-0000-0000-000000000000.jpg";
+  size_t position = 0;
+  for (const uint8_t byte : id) {
+    if (name[position] == '-') ++position;
+    name[position++] = kHexDigits[byte >> 4U];
+    name[position++] = kHexDigits[byte & 0xFU];
+  }
+  return name;
+}
+
 // Keys must grow with the index. The files are those that a full compaction would write.
+// `make_entry` returns an entry for about one index in `indexes_per_entry`.
 absl::Status LoadTable(rocksdb::DB& database, uint64_t record_count,
-                       const std::function<Entry(uint64_t index)>& make_entry) {
+                       const std::function<std::optional<Entry>(uint64_t index)>& make_entry,
+                       uint64_t indexes_per_entry = 1) {
+  const uint64_t file_count =
+      std::max<uint64_t>(1, record_count / kRecordsPerFile / indexes_per_entry);
+  const uint64_t indexes_per_file = (record_count / file_count) + 1;
   const auto write_file = [&](const std::string& path, uint64_t first) -> absl::Status {
     rocksdb::SstFileWriter writer({}, database.GetOptions());
     RETURN_IF_ERROR(ToStatus(writer.Open(path)));
-    for (uint64_t index = first; index < std::min(first + kRecordsPerFile, record_count); ++index) {
-      const auto [key, value] = make_entry(index);
-      RETURN_IF_ERROR(ToStatus(writer.Put(key, value)));
+    for (uint64_t index = first; index < std::min(first + indexes_per_file, record_count);
+         ++index) {
+      const std::optional<Entry> entry = make_entry(index);
+      if (entry) RETURN_IF_ERROR(ToStatus(writer.Put(entry->first, entry->second)));
     }
     return ToStatus(writer.Finish());
   };
   std::vector<std::string> paths;
   std::deque<std::future<absl::Status>> writes;
   for (uint64_t first = 0; first < record_count || !writes.empty(); writes.pop_front()) {
-    for (; first < record_count && writes.size() < kWriterThreadCount; first += kRecordsPerFile) {
+    for (; first < record_count && writes.size() < kWriterThreadCount; first += indexes_per_file) {
       paths.push_back(absl::StrCat(database.GetName(), "/load-", first));
       writes.push_back(std::async(std::launch::async, write_file, paths.back(), first));
     }
@@ -100,7 +132,7 @@ absl::Status LoadTable(rocksdb::DB& database, uint64_t record_count,
 }
 
 // The entries have their real size, but no lookup uses them.
-absl::Status LoadBlockIndexes(rocksdb::DB& database, uint64_t block_count) {
+absl::Status LoadBlockIndexes(rocksdb::DB& database, uint64_t block_count, GroupId group) {
   const uint64_t copies_per_node = (kCopyCount * block_count / kNodeCount) + 1;
   RETURN_IF_ERROR(LoadTable(database, kCopyCount * block_count, [&](uint64_t index) {
     Generator generator(~index);
@@ -114,7 +146,7 @@ absl::Status LoadBlockIndexes(rocksdb::DB& database, uint64_t block_count) {
   }));
   return LoadTable(database, block_count, [&](uint64_t index) {
     const proto::BlockRecord block =
-        MakeBlockRecord(Generator(~index).Next() % block_count, block_count);
+        MakeOwnedBlock(Generator(~index).Next() % block_count, block_count, group);
     proto::UnarchivedRecord entry;
     entry.set_block_id(block.block_id());
     entry.set_written_at_unix_ms(block.written_at_unix_ms());
@@ -147,8 +179,7 @@ proto::BlockRecord MakeBlockRecord(uint64_t index, uint64_t block_count) {
 
 proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts) {
   Generator generator(counts.block_count + index);
-  std::string key = EncodeHex(generator.NextOrderedId(index, counts.object_count)) + ".jpg";
-  for (const size_t position : {8, 13, 18, 23}) key.insert(position, "-");
+  const std::string key = MakeObjectName(generator, index, counts.object_count);
   proto::ObjectRecord record;
   record.set_key(key);
   const uint64_t mean_size =
@@ -170,7 +201,7 @@ proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts) {
   return record;
 }
 
-absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
+absl::Status LoadRecords(const ProcessConfig& process, GroupId group_count, RecordCounts counts) {
   ASSIGN_OR_RETURN(const auto locks, LockDataDirectory(process));
   const metalog::DataDirectory directory(process.data_directory, process.name);
   ASSIGN_OR_RETURN(const auto member, directory.Recover(/*cluster_id=*/"", /*marker_path=*/""));
@@ -191,10 +222,10 @@ absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
     return Entry(MakeKey(Table::kBucket, bucket.name()), bucket.SerializeAsString());
   }));
   RETURN_IF_ERROR(LoadTable(*database, counts.block_count, [&](uint64_t index) {
-    const proto::BlockRecord block = MakeBlockRecord(index, counts.block_count);
+    const proto::BlockRecord block = MakeOwnedBlock(index, counts.block_count, process.group);
     return Entry(MakeKey(Table::kBlock, block.block_id()), block.SerializeAsString());
   }));
-  RETURN_IF_ERROR(LoadBlockIndexes(*database, counts.block_count));
+  RETURN_IF_ERROR(LoadBlockIndexes(*database, counts.block_count, process.group));
   // The migration of the copy digests would follow those entries to blocks that do not exist.
   RETURN_IF_ERROR(LoadTable(*database, 1, [&](uint64_t) {
     std::string stored;
@@ -203,11 +234,20 @@ absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts) {
     cursors.mutable_copy_digests()->set_is_finished(true);
     return Entry(metadata::kCursorKey, cursors.SerializeAsString());
   }));
-  return LoadTable(*database, counts.object_count, [&](uint64_t index) {
+  const proto::SlotMap slot_map = MakeEvenSlotMap(group_count);
+  const auto make_object = [&](uint64_t index) -> std::optional<Entry> {
+    Generator generator(counts.block_count + index);
+    const std::string name = MakeObjectName(generator, index, counts.object_count);
+    if (GetSlotGroup(slot_map, GetKeySlot(kBenchmarkBucket, name)) != process.group) {
+      return std::nullopt;
+    }
     proto::ObjectRecord object = MakeObjectRecord(index, counts);
-    std::string key = metadata::MakeObjectKey(kBenchmarkBucket, object.key());
-    return Entry(std::move(key), metadata::EncodeObject(std::move(object)));
-  });
+    proto::Extent& extent = *object.mutable_extents(0);
+    extent.set_block_id(SetOwnerGroup(extent.block_id(), process.group));
+    return Entry(metadata::MakeObjectKey(kBenchmarkBucket, name),
+                 metadata::EncodeObject(std::move(object)));
+  };
+  return LoadTable(*database, counts.object_count, make_object, group_count);
 }
 
 }  // namespace stripeline

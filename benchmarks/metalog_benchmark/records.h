@@ -24,6 +24,8 @@ proto::BlockRecord MakeBlockRecord(uint64_t index, uint64_t block_count);
 proto::ObjectRecord MakeObjectRecord(uint64_t index, RecordCounts counts);
 
 // Adds the blocks, their indexes and the objects to the tables of the stopped replica `process`.
-absl::Status LoadRecords(const ProcessConfig& process, RecordCounts counts);
+// The cluster was created with `group_count` groups. Each gets `block_count` blocks of its own, and
+// the objects of its slots.
+absl::Status LoadRecords(const ProcessConfig& process, GroupId group_count, RecordCounts counts);
 
 }  // namespace stripeline
