@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <utility>
+#include <vector>
 
-#include "metadata/slot_moves.h"
 #include "metadata/slot_purges.h"
 
 namespace stripeline {
@@ -61,7 +61,23 @@ Task<absl::Status> SlotMover::RunMoveStep() {
 Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
                                           const proto::ImportNamesRequest& request) {
   const GroupId destination = move.destination_group();
-  CO_ASSIGN_OR_RETURN(const auto response, co_await writer_.Call(destination, request));
+  proto::ImportNamesResponse response;
+  std::optional<metadata::NameBatch> next_batch;
+  const auto send_batch = [&]() -> Task<absl::Status> {
+    CO_ASSIGN_OR_RETURN(response, co_await writer_.Call(destination, request));
+    co_return absl::OkStatus();
+  };
+  const auto read_ahead = [&]() -> Task<absl::Status> {
+    CO_ASSIGN_OR_RETURN(next_batch, co_await ReadNextBatch(move));
+    co_return absl::OkStatus();
+  };
+  std::vector<Task<absl::Status>> steps;
+  steps.push_back(send_batch());
+  // The scan overlaps the import. A delayed move would repeat it at every retry.
+  if (!move.cursor().is_finished() && move.delay_cause().empty() && !request.is_cancellation()) {
+    steps.push_back(read_ahead());
+  }
+  for (const absl::Status& status : co_await WhenAll(std::move(steps))) CO_RETURN_IF_ERROR(status);
   if (response.state() != proto::ImportNamesResponse::COPYING) {
     // Before it repeats that answer, the destination has the root witness it.
     CO_ASSIGN_OR_RETURN(const auto repetition, co_await writer_.Call(destination, request));
@@ -71,7 +87,7 @@ Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
   }
   const bool is_applied = response.batch_id() == move.batch_id();
   if (response.state() == proto::ImportNamesResponse::COPYING) {
-    if (is_applied) co_return co_await StoreNextBatch(move);
+    if (is_applied) co_return co_await StoreNextBatch(move, std::move(next_batch));
     if (response.batch_id() == request.previous_batch_id()) {
       co_return absl::UnavailableError("the destination is removing earlier names of the slots");
     }
@@ -86,16 +102,25 @@ Task<absl::Status> SlotMover::SendRequest(const proto::OutgoingMove& move,
       [move, response](Transaction& state) { return metadata::EndMove(state, move, response); });
 }
 
-Task<absl::Status> SlotMover::StoreNextBatch(const proto::OutgoingMove& move) {
+Task<absl::StatusOr<metadata::NameBatch>> SlotMover::ReadNextBatch(
+    const proto::OutgoingMove& move) {
+  const auto read_batch = [&](const Reader& state) { return metadata::ReadNextBatch(state, move); };
+  CO_ASSIGN_OR_RETURN(auto batch, co_await writer_.Read(read_batch));
+  co_return batch;
+}
+
+Task<absl::Status> SlotMover::StoreNextBatch(const proto::OutgoingMove& move,
+                                             std::optional<metadata::NameBatch> batch) {
   const absl::Status witness_status = co_await AdvanceWitnessRound(move);
   if (witness_.is_complete && move.cursor().is_finished()) co_return co_await HandOverSlots(move);
-  const auto read_batch = [&](const Reader& state) { return metadata::ReadNextBatch(state, move); };
-  CO_ASSIGN_OR_RETURN(auto result, co_await writer_.Read(read_batch));
-  CO_ASSIGN_OR_RETURN(metadata::NameBatch batch, std::move(result));
-  if (batch.is_complete && move.cursor().is_finished()) co_await Sleep(kRetryInterval);
-  CO_RETURN_IF_ERROR(co_await writer_.RunStep([move, batch = std::move(batch)](Transaction& state) {
-    return metadata::StoreBatch(state, move, batch);
-  }));
+  if (!batch) {
+    CO_ASSIGN_OR_RETURN(batch, co_await ReadNextBatch(move));
+  }
+  if (batch->is_complete && move.cursor().is_finished()) co_await Sleep(kRetryInterval);
+  CO_RETURN_IF_ERROR(
+      co_await writer_.RunStep([move, batch = *std::move(batch)](Transaction& state) {
+        return metadata::StoreBatch(state, move, batch);
+      }));
   co_return move.cursor().is_finished() ? witness_status : absl::OkStatus();
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "meta/background_writer.h"
-#include "proto/slot_records.pb.h"
+#include "metadata/slot_moves.h"
 
 namespace stripeline {
 
@@ -29,8 +29,11 @@ class SlotMover {
   Task<absl::Status> RunMoveStep();
   Task<absl::Status> SendRequest(const proto::OutgoingMove& move,
                                  const proto::ImportNamesRequest& request);
-  // The destination has applied the stored batch of `move`.
-  Task<absl::Status> StoreNextBatch(const proto::OutgoingMove& move);
+  Task<absl::StatusOr<metadata::NameBatch>> ReadNextBatch(const proto::OutgoingMove& move);
+  // The destination has applied the stored batch of `move`. `batch` is the next one, if it has been
+  // read already.
+  Task<absl::Status> StoreNextBatch(const proto::OutgoingMove& move,
+                                    std::optional<metadata::NameBatch> batch);
   Task<absl::Status> AdvanceWitnessRound(const proto::OutgoingMove& move);
   Task<absl::Status> HandOverSlots(const proto::OutgoingMove& move);
 
