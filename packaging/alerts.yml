@@ -74,7 +74,7 @@ groups:
         expr: max(stripeline_metadata_policy_suspended) == 1
         labels: {severity: critical}
         annotations:
-          summary: The metadata went back in time. S3 and archival wait for `stripeline metadata confirm`.
+          summary: The metadata went back in time. S3 and archival, or only public ACLs, wait for `stripeline metadata confirm`.
       - alert: StripelineDeletesFrozen
         expr: max(stripeline_metadata_deletes_frozen) == 1
         for: 1h

@@ -137,9 +137,12 @@ void PrintStatus(const json& status, const std::string& readiness,
   const auto size = [&](const char* name) { return FormatByteSize(space[name]); };
   const SpaceUsage& usage = space_report.trend.cluster;
   absl::PrintF(
-      "Cluster    %s%s%s\n", readiness,
+      "Cluster    %s%s%s%s\n", readiness,
       status["policy_suspended"].get<bool>()
           ? "; S3 and archival wait for `stripeline metadata confirm`"
+          : "",
+      status["object_acls_suspended"].get<bool>()
+          ? "; objects' public-read ACLs wait for `stripeline metadata confirm`"
           : "",
       status["deletes_frozen"].get<bool>() ? "; deletes are frozen until fsck passes" : "");
   absl::PrintF("Redundancy %s\n", DescribeRedundancy(redundancy));
@@ -220,6 +223,7 @@ Task<absl::Status> ShowStatus(ClientContext& context) {
   json status = {{"cluster_id", EncodeHex(view.cluster().cluster_id())},
                  {"ready", readiness == "ready"},
                  {"policy_suspended", view.cluster().is_policy_suspended()},
+                 {"object_acls_suspended", view.cluster().are_object_acls_suspended()},
                  {"deletes_frozen", view.cluster().deletes_frozen()},
                  {"cluster_version", view.cluster().format_version()},
                  {"upgrade", DescribeUpgrade(view)},

@@ -98,6 +98,7 @@ class WriteCommit {
     request.set_write_id(commit_.write_id());
     request.set_bucket(commit_.bucket());
     request.set_key(commit_.key());
+    request.set_is_infrequent_access(commit_.is_infrequent_access());
     request.mutable_blocks()->Swap(commit_.mutable_blocks());
     commit_.set_write_id(open_.write_id());
     co_return (co_await groups_.group(source).Call(std::move(request))).status();

@@ -11,6 +11,7 @@
 #include "metadata/handlers.h"
 #include "metadata/history.h"
 #include "metadata/node_declarations.h"
+#include "metadata/policy.h"
 #include "metadata/recovery.h"
 #include "metadata/root_changes.h"
 #include "metadata/slot_map.h"
@@ -219,9 +220,12 @@ absl::StatusOr<proto::SyncGroupResponse> SyncGroup(Transaction& state,
   UpdateKnownMark(request.checked_mark(), request.mark(), *record.mutable_mark());
 
   const proto::GroupMembership& membership = request.membership();
+  const bool is_group_recovering =
+      !request.freeze_id().empty() && request.freeze_id() != record.reported_freeze_id();
+  if (is_group_recovering) SuspendObjectAcls(state.mutable_store());
   if (membership.has_position() && IsPositionLost(state, membership.position())) {
     BeginRecovery(state.mutable_store(), state.request_id());
-  } else if (!request.freeze_id().empty() && request.freeze_id() != record.reported_freeze_id()) {
+  } else if (is_group_recovering) {
     // The root has lost no key and no share.
     BeginRecovery(state.mutable_store(), state.request_id(), /*lost_unix_ms=*/-1);
   }

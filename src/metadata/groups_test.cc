@@ -1,5 +1,6 @@
 #include "metadata/groups.h"
 
+#include "metadata/bucket_settings.h"
 #include "metadata/history.h"
 #include "metadata/metadata_test_support.h"
 #include "metadata/ownership.h"
@@ -8,6 +9,7 @@
 #include "metadata/root_changes.h"
 #include "metadata/root_copy.h"
 #include "metadata/slots.h"
+#include "proto/public_access.pb.h"
 
 namespace stripeline::metadata {
 namespace {
@@ -252,7 +254,7 @@ TEST_F(GroupsTest, ARevocationLagsUntilTheGroupHasAppliedIt) {
   EXPECT_THAT(ListLaggingGroups(root(), number), testing::ElementsAre(kGroup));
   ASSERT_TRUE(SyncOnce().ok());
   EXPECT_THAT(ListLaggingGroups(root(), number), IsEmpty());
-  EXPECT_TRUE(IsSignerRefused(state(), "key"));
+  EXPECT_EQ(CheckSigner(state(), "key"), proto::OBJECT_SIGNER_REVOKED);
 }
 
 TEST_F(GroupsTest, CopiesOfARestartedNodeCountOnlyAfterThisGroupsReconcile) {
@@ -332,12 +334,35 @@ TEST_F(GroupsTest, ARestoredGroupFreezesTheClusterAndResumesADrain) {
   EXPECT_EQ(CheckRootCopyIsUsable(state()), absl::OkStatus());
   EXPECT_TRUE(root().AreDeletesFrozen() && state().AreDeletesFrozen());
   EXPECT_FALSE(IsPolicySuspended(root()) || IsPolicySuspended(state()));
+  EXPECT_FALSE(AreObjectAclsSuspended(root())) << "no bucket has public objects";
   EXPECT_FALSE(root().CheckEpoch(kEpoch).ok()) << "tombstones in flight must be revoked";
   EXPECT_EQ(root_.Get(kLeaseKey), store_.Get(kLeaseKey));
   EXPECT_EQ(root().GetNode(0)->mode(), proto::NODE_DRAINING);
   Unfreeze();
   Sync();
   EXPECT_FALSE(root().AreDeletesFrozen() || state().AreDeletesFrozen());
+}
+
+TEST_F(GroupsTest, ARestoredGroupSuspendsObjectAclsUntilTheConfirmation) {
+  CallRoot(MakeSettingRequest(kBucket, proto::PublicObjectMarker()));
+  proto::CommitWriteRequest write = OpenObject("a", {"photo"});
+  write.mutable_attributes()->set_is_public(true);
+  Call(write);
+  Sync();
+  proto::LookupObjectRequest lookup;
+  lookup.set_bucket(kBucket);
+  lookup.set_key("a");
+  EXPECT_FALSE(Call(lookup).is_acl_suspended());
+
+  BeginRecovery(store_, MakeId());
+  while (!CheckRootCopyIsUsable(state()).ok()) ASSERT_TRUE(SyncOnce().ok());
+  EXPECT_TRUE(Call(lookup).is_acl_suspended());
+  Unfreeze();
+  Sync();
+  EXPECT_TRUE(Call(lookup).is_acl_suspended());
+  CallRoot(proto::ConfirmPolicyRequest());
+  Sync();
+  EXPECT_FALSE(Call(lookup).is_acl_suspended());
 }
 
 TEST_F(GroupsTest, AnUnfreezeDoesNotEndARecoveryThatTheRootHasNotSeen) {

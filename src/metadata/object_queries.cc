@@ -14,6 +14,7 @@
 #include "metadata/object_codec.h"
 #include "metadata/object_version.h"
 #include "metadata/objects.h"
+#include "metadata/policy.h"
 #include "metadata/recovery.h"
 #include "packing/block_origin.h"
 #include "packing/object_page.h"
@@ -235,6 +236,9 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
                                         : IsArchived(state, first_extent));
   response.set_is_first_block_foreign(!has_first_block && IsForeign(state, first_extent));
   response.set_may_expire(MayExpireObjects(state, request.bucket()));
+  if (response.object().attributes().is_public()) {
+    response.set_is_acl_suspended(AreObjectAclsSuspended(state));
+  }
   if (request.with_stripes()) AddStripes(state, response);
   if (request.with_version()) {
     response.set_version(ComputeObjectVersion(state, request.bucket(), request.key()));

@@ -4,12 +4,14 @@
 
 #include "metadata/bucket_settings.h"
 #include "metadata/handlers.h"
+#include "proto/public_access.pb.h"
 
 namespace stripeline::metadata {
 namespace {
 
 // Version 0.2.1 stores the same key while it waits for revocations, with other values.
 constexpr std::string_view kSuspensionKey{"\0policy_recovery", 16};
+constexpr std::string_view kAclSuspensionKey = "Msuspended_object_acls";
 constexpr size_t kMaxAccessKeyBytes = 8192;
 
 }  // namespace
@@ -20,19 +22,38 @@ void ResumePolicy(KeyValueTransaction& store) { store.Delete(std::string(kSuspen
 
 bool IsPolicySuspended(const Reader& state) { return state.Contains(kSuspensionKey); }
 
+void SuspendObjectAcls(KeyValueTransaction& store) {
+  bool has_public_objects = false;
+  store.ScanPrefix(MakeKey(Table::kBucket), [&](std::string_view, std::string_view value) {
+    const auto bucket = ParseRecord<proto::BucketRecord>(value);
+    has_public_objects = FindBucketSetting<proto::PublicObjectMarker>(bucket).has_value();
+    return !has_public_objects;
+  });
+  if (has_public_objects) SetObjectAclsSuspended(store, true);
+}
+
+void SetObjectAclsSuspended(KeyValueTransaction& store, bool is_suspended) {
+  if (AreObjectAclsSuspended(Reader(store)) == is_suspended) return;
+  if (is_suspended) return store.Put(std::string(kAclSuspensionKey), "");
+  store.Delete(std::string(kAclSuspensionKey));
+}
+
+bool AreObjectAclsSuspended(const Reader& state) { return state.Contains(kAclSuspensionKey); }
+
 bool IsPolicyConfirmedAfter(const Reader& state, int64_t unix_ms) {
   return state.GetOrDefault<proto::ClusterRecord>(kClusterKey).policy_confirmed_at_unix_ms() >
          unix_ms;
 }
 
-bool IsSignerRefused(const Reader& state, const std::string& signer_access_key) {
-  if (signer_access_key.empty()) return false;
+proto::ObjectOutcome CheckSigner(const Reader& state, const std::string& signer_access_key) {
+  if (signer_access_key.empty()) return proto::OBJECT_OK;
   if (IsPolicySuspended(state)) {
     state.RequireCurrentRoot();
-    return true;
+    return proto::OBJECT_POLICY_SUSPENDED;
   }
-  return state.GetOrDefault<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey, signer_access_key))
-      .revoked();
+  const auto key =
+      state.GetOrDefault<proto::AccessKeyRecord>(MakeKey(Table::kAccessKey, signer_access_key));
+  return key.revoked() ? proto::OBJECT_SIGNER_REVOKED : proto::OBJECT_OK;
 }
 
 absl::StatusOr<proto::MetaAck> ConfirmPolicy(Transaction& state,
@@ -41,6 +62,7 @@ absl::StatusOr<proto::MetaAck> ConfirmPolicy(Transaction& state,
   cluster.set_policy_confirmed_at_unix_ms(state.now_unix_ms());
   state.Put(kClusterKey, cluster);
   ResumePolicy(state.mutable_store());
+  SetObjectAclsSuspended(state.mutable_store(), false);
   return proto::MetaAck();
 }
 

@@ -39,14 +39,14 @@ TEST_F(PolicyTest, ARecoveryRefusesEveryKeyUntilTheConfirmation) {
   deletion.set_bucket(kBucket);
   deletion.add_keys("photo");
   deletion.set_signer_access_key("valid");
-  EXPECT_EQ(Call(deletion).outcome(), proto::OBJECT_SIGNER_REVOKED);
+  EXPECT_EQ(Call(deletion).outcome(), proto::OBJECT_POLICY_SUSPENDED);
   proto::CommitWriteRequest write = OpenObject("other", {"payload"});
   write.set_signer_access_key("valid");
-  EXPECT_EQ(Call(write).outcome(), proto::OBJECT_SIGNER_REVOKED);
+  EXPECT_EQ(Call(write).outcome(), proto::OBJECT_POLICY_SUSPENDED);
 
   Call(proto::ConfirmPolicyRequest());
   EXPECT_TRUE(Try(proto::ListAccessKeysRequest()).ok());
-  EXPECT_NE(Call(deletion).outcome(), proto::OBJECT_SIGNER_REVOKED);
+  EXPECT_EQ(Call(deletion).outcome(), proto::OBJECT_OK);
   EXPECT_TRUE(state().AreDeletesFrozen());
 }
 
@@ -57,8 +57,8 @@ TEST_F(PolicyTest, TheOperatorListsAndRevokesKeysDuringTheSuspension) {
   listing.set_ignores_suspension(true);
   EXPECT_EQ(Call(listing).keys_size(), 1);
   Call(proto::ConfirmPolicyRequest());
-  EXPECT_TRUE(IsSignerRefused(state(), "leaked"));
-  EXPECT_FALSE(IsSignerRefused(state(), "valid"));
+  EXPECT_EQ(CheckSigner(state(), "leaked"), proto::OBJECT_SIGNER_REVOKED);
+  EXPECT_EQ(CheckSigner(state(), "valid"), proto::OBJECT_OK);
 }
 
 TEST_F(PolicyTest, TheSuspensionOutlastsTheFreeze) {

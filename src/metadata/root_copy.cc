@@ -208,6 +208,7 @@ void FollowRecovery(Transaction& state, const proto::GroupMembership& previous,
   }
   if (root.is_policy_suspended() && !IsPolicySuspended(state)) SuspendPolicy(store);
   if (!root.is_policy_suspended() && IsPolicySuspended(state)) ResumePolicy(store);
+  SetObjectAclsSuspended(store, root.are_object_acls_suspended());
 
   const uint64_t epoch = response.lease().epoch();
   if (state.GetOrDefault<proto::LeaseRecord>(kLeaseKey).epoch() == epoch) return;

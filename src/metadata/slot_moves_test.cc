@@ -427,6 +427,17 @@ TEST_F(SlotMovesTest, AWriteInFlightPassesItsBlocksOrReleasesThem) {
   EXPECT_EQ(GetSpace().replicated_block_count(), 1);
 }
 
+TEST_F(SlotMovesTest, PassedInfrequentAccessBlocksJoinTheBacklog) {
+  const proto::CommitWriteRequest commit = OpenObject(key_, {"cold"});
+  StartRootMove();
+  FinishMove();
+  auto [blocks, name] = OpenPassedWrite(commit);
+  blocks.set_is_infrequent_access(true);
+  CallIn(kRootGroup, blocks);
+  EXPECT_EQ(CallIn(kOther, name).outcome(), proto::OBJECT_OK);
+  EXPECT_EQ(GetSpace().backlog_block_count(), 1);
+}
+
 TEST_F(SlotMovesTest, APassedWriteDoesNotCommitAcrossARecovery) {
   const proto::CommitWriteRequest commit = OpenObject(key_, {"payload"});
   StartRootMove();

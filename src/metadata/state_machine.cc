@@ -42,9 +42,10 @@ Method DefineMethod() {
       }
     }
     if constexpr (kNeedsSignerCheck<Request>) {
-      if (IsSignerRefused(state, request.signer_access_key())) {
+      if (const auto outcome = CheckSigner(state, request.signer_access_key());
+          outcome != proto::OBJECT_OK) {
         MetaResponseOf<Request> refusal;
-        refusal.set_outcome(proto::OBJECT_SIGNER_REVOKED);
+        refusal.set_outcome(outcome);
         return refusal.SerializeAsString();
       }
     }
@@ -177,6 +178,7 @@ proto::ClusterRecord ReadClusterStatus(const KeyValueReader& store) {
     cluster.set_delete_freeze_id(*freeze_id);
   }
   cluster.set_is_policy_suspended(IsPolicySuspended(state));
+  cluster.set_are_object_acls_suspended(AreObjectAclsSuspended(state));
   return cluster;
 }
 

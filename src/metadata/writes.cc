@@ -90,11 +90,11 @@ absl::Status CheckWrittenBlocks(Transaction& state, const Request& request) {
 
 // Stores the request's dedicated blocks, and returns their extents.
 template <typename Request>
-Extents StoreBlocks(Transaction& state, const Request& request, bool is_infrequent_access) {
+Extents StoreBlocks(Transaction& state, const Request& request) {
   Extents extents;
   for (const proto::WrittenBlock& written : request.blocks()) {
     proto::BlockRecord block =
-        MakeDataBlock(state, written, request.bucket(), is_infrequent_access);
+        MakeDataBlock(state, written, request.bucket(), request.is_infrequent_access());
     block.set_key(request.key());
     InsertBlock(state, block);
     proto::Extent& extent = *extents.Add();
@@ -115,7 +115,7 @@ Record StoreData(Transaction& state, const proto::CommitWriteRequest& request) {
     // So this group becomes a witness of the root's CommitBlocks.
     if (!record.extents().empty()) state.PreferCurrentRoot();
   }
-  record.mutable_extents()->MergeFrom(StoreBlocks(state, request, request.is_infrequent_access()));
+  record.mutable_extents()->MergeFrom(StoreBlocks(state, request));
   record.mutable_extents()->MergeFrom(request.frames());
   for (const auto& extent : record.extents()) record.set_size(record.size() + extent.length());
   record.set_etag(request.etag());
@@ -164,7 +164,8 @@ proto::ObjectOutcome PublishPart(Transaction& state, const proto::CommitWriteReq
 proto::ObjectOutcome PublishObjectOrPart(Transaction& state,
                                          const proto::CommitWriteRequest& request,
                                          Extents& released) {
-  if (IsSignerRefused(state, request.signer_access_key())) return proto::OBJECT_SIGNER_REVOKED;
+  const proto::ObjectOutcome outcome = CheckSigner(state, request.signer_access_key());
+  if (outcome != proto::OBJECT_OK) return outcome;
   if (IsSourceChanged(state, request)) return proto::OBJECT_SOURCE_CHANGED;
   return request.upload_id().empty() ? PublishObject(state, request, released)
                                      : PublishPart(state, request, released);
@@ -280,7 +281,7 @@ absl::StatusOr<proto::MetaAck> CommitBlocks(Transaction& state,
   for (const proto::WrittenBlock& block : request.blocks()) {
     RETURN_IF_ERROR(LoadUnfinishedWrite(state, block.block_id()).status());
   }
-  StoreBlocks(state, request, /*is_infrequent_access=*/false);
+  StoreBlocks(state, request);
   FinishOperation(state, write, proto::OPERATION_COMMITTED);
   // Each group that applies this change is a durable witness of it.
   RecordRootChange(state, /*shared_keys=*/{});

@@ -222,7 +222,8 @@ class EtcdStore final : public ReplicatedStore {
     const ReadSnapshot snapshot = GetLocalSnapshot();
     const metadata::Reader state(*snapshot);
     metrics_.deletes_frozen.Set(state.AreDeletesFrozen() ? 1 : 0);
-    metrics_.policy_suspended.Set(metadata::IsPolicySuspended(state) ? 1 : 0);
+    metrics_.policy_suspended.Set(
+        metadata::IsPolicySuspended(state) || metadata::AreObjectAclsSuspended(state) ? 1 : 0);
   }
 
   std::unique_ptr<BlockingPool> pool_;

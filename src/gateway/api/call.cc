@@ -63,6 +63,8 @@ absl::Status Call::CheckOutcome(proto::ObjectOutcome outcome) const {
       return MakeSourceChangedError();
     case proto::OBJECT_SIGNER_REVOKED:
       return MakeS3Error(kInvalidAccessKeyId, "the access key is revoked");
+    case proto::OBJECT_POLICY_SUSPENDED:
+      return absl::UnavailableError("access keys are suspended after a recovery of the metadata");
     default:
       return absl::InternalError(absl::StrCat("unknown outcome from meta: outcome=", outcome));
   }

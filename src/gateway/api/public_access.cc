@@ -52,7 +52,8 @@ Task<absl::Status> CheckObjectIsPublic(Call& call, const proto::LookupObjectResp
     const metadata::PublicAccess& access = call.bucket->public_access;
     if (IsAllowedByPolicy(call)) return true;
     if (lookup.outcome() != proto::OBJECT_OK) return access.has_public_acl;
-    return access.may_have_public_objects && lookup.object().attributes().is_public();
+    return access.may_have_public_objects && lookup.object().attributes().is_public() &&
+           !lookup.is_acl_suspended();
   };
   // The object may be newer than a withdrawal that ended while the request waited.
   call.bucket = call.buckets.Find(call.target.bucket);
