@@ -90,4 +90,33 @@ Ten voters shared one 32-core machine with other work, at a load average of 60 t
 
 A batch costs two commits and two read barriers in series, 50 to 75 ms here, while the destination's writer is 20% busy. A purge read only 4,000 names for each commit, on the event loop, however few it removed.
 So batches now have 3,000 names, and a purge reads up to 50,000 on another thread and removes 2,000. **The gain of that is not measured.** At 20,000 a second, 150 million names would take two hours, and as long to purge.
-To try next: several batches in flight, and several destinations in one scan.
+
+### Where the time goes
+
+One group of two-core voters gave 320,000 to 355,000 names to each of seven others ([the run](scaling-of-groups.md#a-second-split)). Moves to even groups read the next batch while the destination imported the stored one.
+Each cell is the mean for a batch of 3,000 names, in ms. From the second move on, a purge ran beside it.
+
+| Destination | Customers | Read the stored batch | Import | Scan | Store | Overlap | Names/s |
+|---|---|---|---|---|---|---|---|
+| 1 | Yes | 22 | 109 | 129 | 108 | | 7,900 |
+| 2 | Yes | 33 | 104 | 146 | 135 | Yes | 9,200 |
+| 3 | Yes | 38 | 135 | 160 | 139 | | 6,300 |
+| 4 | Nearly throughout | 27 | 111 | 112 | 106 | Yes | 11,000 |
+| 5 | | 9 | 69 | 46 | 53 | | 16,400 |
+| 6 | | 7 | 81 | 25 | 48 | Yes | 21,300 |
+| 7 | | 7 | 66 | 19 | 43 | | 21,400 |
+
+I expected the scan to dominate. It is a third at most, so one scan for all destinations would gain little by itself: a move is a chain of two commits and a scan, in series. The overlap takes the shorter of scan and import out of
+the chain, which is 1.2 times when idle and 1.3 to 1.45 under load by these stages, and is now always on. It changes no message or record, because a batch was always read some time before it was stored. It adds no work, except one
+scan when an import fails.
+
+What remains is the two commits. Several batches in flight would change when held releases are freed, and several destinations at once need an `OutgoingMove` for each; either needs the model first, and **neither is built**.
+At 10,000 to 21,000 names/s, halving a group of 4 billion objects takes 26 to 56 hours, and splitting it into eight 46 to 97 (projected from these small tables).
+
+## Restores
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A restored group brought back `public-read` objects that had been deleted or made private | Suspend all of S3, as for the root: every key would wait for one group. Block the buckets in the root: gateways cache that for 3 s, and a customer could lift it. Suspend only that group's ACLs: its names can move, and an adoption revives another group's. | The root suspends object ACLs in all groups, in the transaction that follows the recovery, so before the group serves. Each lookup carries the flag. `metadata confirm` ends it. Clusters without public objects need no confirmation. |
+| A commit in flight across a restore of the root got 403, which clients do not repeat | | Its own outcome, and 503. A gateway of 0.2.1 answers 500. |
+| The source is restored to before a move. Its superseded names are purged without a release, so the bytes of those deleted before the handover stay. | The new owner could release each extent that the key no longer uses | **Open**, with an expected failure: it would be a new way to delete data, outside the model |

@@ -70,3 +70,20 @@ there. The limit now follows four times the median latency.
 The GET target is still missed. The voters were 70 to 86% busy plus their steal time, and the clients 30%. One group with a deep queue gets full batches of 32, which each of eight would need eight times the requests in flight for, and the slowest
 group's machines set the rate of all. The p99 of the mixed load, 450 ms, is that of a closed loop on saturated two-core voters; I did not run eight-core voters, a job, or a data set larger than the gateways' caches.
 The cost of the changes: a saturated group's lookups wait up to 25 ms longer, and a voter that stalls then is bypassed later. Below a round trip of 2 ms nothing changes; that was not timed on an idle machine.
+
+## A second split
+
+**The question for separate machines:** where does a move's time go, and do the 5.9 and the pause of 1.96 s recur? The layout, load and commands of the first split, with timings in the mover's log. It took 24 core-hours.
+Most voters had 1 to 6% stolen, but the worst had 42%, in the root during its own measurement and in another group afterwards.
+
+| Periods of 10 s | One group | Eight | Ratio |
+|---|---|---|---|
+| GETs/s, 3,840 in flight for each group | 74,000 from a cold disk, then 104,000 | 579,000 with empty caches of blocks, then 731,000 to 743,000 | 7.1 |
+| GETs/s, 30,720 in flight | 173,000 to 178,000 | The same | 4.2 |
+| PUTs/s, 3,840 for each group | 23,300; 18,900 | 128,000; 89,000, with a median of 0.1 s and a p99 of 3.2 s | 5.1 |
+
+Nothing that serves requests had changed, so the two splits differ by their machines: GETs met 6.5 this time, and PUTs missed it. A closed loop over all groups runs at the pace of the slowest, which the PUTs' p99 suggests
+here. One group had only two periods, and may not have been warm. Neither ratio is settled.
+
+Under 12,000 GETs/s and 2,400 PUTs/s, for 160 s and three handovers, the longest GET took 0.50 s and the longest PUT 0.67 s; no step of the mover took over 0.62 s. **The 1.96 s did not recur, and is not explained.** In a sample during
+a move, the source's two cores were 3% idle and its writer's main thread never was, so a burst of stolen time would build such a queue. That is a guess. [moving-slots.md](moving-slots.md#where-the-time-goes) has the profile.
