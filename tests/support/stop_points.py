@@ -11,7 +11,7 @@ import pytest
 from support import archival
 from support.cluster import Cluster, wait_until
 from support.objects import verify_objects
-from support.storage import wait_until_settled
+from support.storage import get_space, wait_until_settled
 
 # From the first fold to the last delete, in order. See src/archiver/stop_point.h.
 STEPS = ["attempt-opened", "flow-ended", "pieces-verified", "commit-answered", "copies-deleted"]
@@ -31,7 +31,9 @@ def crash_at_each_step(
         objects |= archival.upload_mixed_blocks(
             cluster, 30, prefix=step, min_dedicated_size=archival.BLOCK_SIZE
         )
-        # An upload that began in a block that the last job sealed leaves files to delete.
+        # No earlier delete may reach the stop point. The gateway's unused writes leave copies to
+        # delete, as does an upload that began in a block that the last job sealed.
+        wait_until(lambda: not get_space(cluster)["pending_copy_count"], "no open write")
         wait_until_settled(cluster)
         (directory / step).touch()
         leader = archival.start_job(cluster)["leader"]

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.archival import BUCKET
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.disks import get_disk_paths, list_disk_files
 from support.mounts import mount_tmpfs
 from support.raw_s3 import RawS3Client
@@ -52,8 +52,13 @@ def test_puts_succeed_beside_full_nodes(
     body = os.urandom(MIB)
     for index in range(100):
         client.send_request("PUT", f"/{BUCKET}/filler-{index}", body)
-    full_nodes = [node for node in SMALL_NODES if all(map(list_disk_files, disks[node]))]
-    assert len(full_nodes) > len(SMALL_NODES) // 2
+
+    def fill_most_nodes() -> bool:
+        client.send_request("PUT", f"/{BUCKET}/filler-{time.monotonic_ns()}", body)
+        full_nodes = [node for node in SMALL_NODES if all(map(list_disk_files, disks[node]))]
+        return len(full_nodes) > len(SMALL_NODES) // 2
+
+    wait_until(fill_most_nodes, "most small nodes are full")
     for index in range(20):
         time.sleep(1)  # The gateway avoids a node for 3 s after a failure.
         response = client.send_request("PUT", f"/{BUCKET}/object-{index}", body)
