@@ -45,3 +45,9 @@ A second seed gave 1.422, 1.450 and, for the same 146 MiB again, 1.504.
 
 **Wrong guess:** short blocks cause the footprint. With thousands of them the grouping finds equal ones. Sharing gains 15 to 20 times in blocks, and almost nothing in space at this size. What remains is
 the last block of each gateway and group, which the job seals short, and the blocks that fill no stripe. Both shrink against the data as a store grows.
+
+### Regrouping a job's padded stripes
+
+With three groups and 738 MiB, nearly all of the excess is padding: the 210 blocks that the job seals short are grouped by racks first. Regrouping padded stripes by length, as
+[the backlog's rounds](migration.md#padding-and-disks-of-exactly-16-times-the-store) do, gave 1.412 and 1.417, in place of 1.457 and 1.453. It is not done in jobs. Such a stripe is a dictated one, with about 9 crossings in place of
+2 or 3, in every batch of mixed lengths and under the night's caps; that cost was not measured for this load. And the excess halves at twice the data, which gave 1.429.
