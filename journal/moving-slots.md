@@ -120,3 +120,6 @@ At 10,000 to 21,000 names/s, halving a group of 4 billion objects takes 26 to 56
 | A restored group brought back `public-read` objects that had been deleted or made private | Suspend all of S3, as for the root: every key would wait for one group. Block the buckets in the root: gateways cache that for 3 s, and a customer could lift it. Suspend only that group's ACLs: its names can move, and an adoption revives another group's. | The root suspends object ACLs in all groups, in the transaction that follows the recovery, so before the group serves. Each lookup carries the flag. `metadata confirm` ends it. Clusters without public objects need no confirmation. |
 | A commit in flight across a restore of the root got 403, which clients do not repeat | | Its own outcome, and 503. A gateway of 0.2.1 answers 500. |
 | The source is restored to before a move. Its superseded names are purged without a release, so the bytes of those deleted before the handover stay. | The new owner could release each extent that the key no longer uses | **Open**, with an expected failure: it would be a new way to delete data, outside the model |
+
+`fsck` already checked the foreign blocks of retained objects; a test now shows it. Rollback seed 115, which had not converged on b6c987e8 because the simulated operator never removes a corrupt file that `fsck` names,
+is another schedule since. Seeds 101 to 500 with `--rollbacks` pass on 06b91e47, and the simulated operator is unchanged. With the overlap, seeds 5 to 40 of three groups with moves and rollbacks pass.
