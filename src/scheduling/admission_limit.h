@@ -17,9 +17,6 @@ class AdmissionLimit {
  public:
   // The lowest limit that the leader's own delay causes: its work is batched better with more.
   static constexpr size_t kLeaderLimit = 750;
-  // It is higher in a large cluster, whose passes over all nodes and links delay the leader even
-  // while it has time to spare. See journal/headroom.md.
-  static constexpr size_t kNodesPerLeaderAttempt = 2;
   // The nodes' delay is known only a second after an admission, so the first limit must be safe.
   static constexpr size_t kInitialAttemptsPerNode = 2;
   static constexpr size_t kMinLimit = 8;
@@ -27,9 +24,7 @@ class AdmissionLimit {
   static constexpr Duration kOverloadRoundInterval = 500ms;
 
   explicit AdmissionLimit(size_t node_count)
-      : leader_limit_(std::max(kLeaderLimit, node_count / kNodesPerLeaderAttempt)),
-        initial_limit_(std::clamp(kInitialAttemptsPerNode * node_count, kMinLimit, leader_limit_)) {
-  }
+      : initial_limit_(std::clamp(kInitialAttemptsPerNode * node_count, kMinLimit, kLeaderLimit)) {}
 
   void RecordCommit() { ++commit_count_; }
 
@@ -45,8 +40,8 @@ class AdmissionLimit {
     if (node_delay > kPacingSlack) {
       const size_t count = std::min(limit_, attempt_count + step);
       limit_ = std::max(kMinLimit, count - (count / 8));
-    } else if (leader_delay > kPacingSlack && limit_ >= leader_limit_) {
-      limit_ = std::max(leader_limit_, limit_ - (2 * step));
+    } else if (leader_delay > kPacingSlack && limit_ >= kLeaderLimit) {
+      limit_ = std::max(kLeaderLimit, limit_ - (2 * step));
     } else if (limit_ < initial_limit_) {
       limit_ = std::min(initial_limit_, limit_ + step);
     } else if (attempt_count + step >= limit_) {
@@ -61,7 +56,6 @@ class AdmissionLimit {
   Duration GetMinRoundInterval() const { return min_round_interval_; }
 
  private:
-  const size_t leader_limit_;
   const size_t initial_limit_;
   size_t limit_ = initial_limit_;
   size_t commit_count_ = 0;  // Since the last update.
