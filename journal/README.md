@@ -8,6 +8,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [Where the time goes: the main job on 2,400 nodes](time-table.md)
 - [The baseline](baseline.md)
 - [Archiver scale](archiver-scale.md)
+- [What breaks first at four times the size](headroom.md)
 - [Runs on separate machines](separate-machines.md)
 - [The last percent on equal blocks](steady-state.md)
 - [Time lost to faults](fault-time.md)
