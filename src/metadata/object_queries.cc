@@ -237,7 +237,8 @@ absl::StatusOr<proto::LookupObjectResponse> LookupObject(
   response.set_is_first_block_foreign(!has_first_block && IsForeign(state, first_extent));
   response.set_may_expire(MayExpireObjects(state, request.bucket()));
   if (response.object().attributes().is_public()) {
-    response.set_is_acl_suspended(AreObjectAclsSuspended(state));
+    // A gateway learns of a suspended policy only at its next poll.
+    response.set_is_acl_suspended(AreObjectAclsSuspended(state) || IsPolicySuspended(state));
   }
   if (request.with_stripes()) AddStripes(state, response);
   if (request.with_version()) {

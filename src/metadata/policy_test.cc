@@ -50,6 +50,19 @@ TEST_F(PolicyTest, ARecoveryRefusesEveryKeyUntilTheConfirmation) {
   EXPECT_TRUE(state().AreDeletesFrozen());
 }
 
+TEST_F(PolicyTest, ARecoverySuspendsObjectAclsUntilTheConfirmation) {
+  proto::CommitWriteRequest write = OpenObject("photo", {"payload"});
+  write.mutable_attributes()->set_is_public(true);
+  Call(write);
+  proto::LookupObjectRequest lookup;
+  lookup.set_bucket(kBucket);
+  lookup.set_key("photo");
+  BeginRecovery(store_, MakeId());
+  EXPECT_TRUE(Call(lookup).is_acl_suspended());
+  Call(proto::ConfirmPolicyRequest());
+  EXPECT_FALSE(Call(lookup).is_acl_suspended());
+}
+
 TEST_F(PolicyTest, TheOperatorListsAndRevokesKeysDuringTheSuspension) {
   BeginRecovery(store_, MakeId());
   Revoke("leaked");
