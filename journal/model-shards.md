@@ -62,8 +62,9 @@ Sixteen shards still pay 200 s. With the old charge the night would take about 1
   | 12 | 16,205 | 2.08 | 7.5 | 0% | 477 |
   | 16 | 16,072 | 2.03 | 7.0 | 30% | 377 |
 
-  Twelve shards miss the window by 5 s, and would save 300 s with the new planning time. Sixteen give up the margin, which saves
-  crossings, so their time is probably about 2% short of that of a batch that keeps it. A real job also groups each metadata group by itself.
+  Twelve shards miss the window by 5 s, and would save 300 s with the new planning time. Sixteen gave up the margin until sparse batches got
+  one (28ddd7ee). At bd18622e one of 16 shards keeps it for every stripe, with 2.03 crossings, and gives a night of 15,537 s in 376 CPU seconds.
+  A real job also groups each metadata group by itself.
   Julebrook hardly changes: 2.20 crossings against 2.18, and 6.36 racks against 6.40.
 - **Faults** are n times shorter and happen n times. Julebrook has 37,709 failed attempts against 4,454, and a partition of 600 s counts as a short outage in 16 shards.
 - **Tails.** A batch of 12,000 blocks takes 19% longer in three shards, which is why small batches have one.
