@@ -33,4 +33,5 @@ With 120 MiB the ratio was 1.4, probably because a running rack also waits for i
 ## Cost
 
 A decoded byte costs about 3.3 crossings and up to ten disk reads, against one of each. The drain of a single node decodes too, once its uplink has a queue.
-Read latency beside a drain was not measured; it has the limits of a rebuild, and presumably its p99. An operator's `repair_share` caps both.
+In [the lab with filled slow racks](slow-rack-fill.md#what-slow-pieces-cost-reads), with the kill of `--lose` left out, reads beside the drain of a slow rack had a p99 of 20 ms, against 7 ms before the job and 14 ms beside that rack's rebuild.
+The medians were 4.1, 3.4 and 3.7 ms, and the phases lasted 16 and 13 s, with a fixed wait. These are single runs; uplinks of 50 Mb/s need 2.6 ms for one read. An operator's `repair_share` caps both.

@@ -28,9 +28,20 @@ Counting requests instead would make one pass over a packed block of small objec
 Without eviction, blocks that are read once a week would hold the budget for good. A block that does not fit therefore displaces those of one page of the index
 that are read four times less for each byte.
 
+## What they gain
+
+The lab, one run each: 16 nodes with one emulated disk of 10 ms, 1,024 blocks of 128 KiB, 267 reads of 64 KiB a second with Zipf 1.3, and the gateways' cache off.
+
+| Reads, p50 / p99 in ms | Replicated | During the job | Archived | Job, s |
+|---|---|---|---|---|
+| `hot_replica_budget = 0` | 13.8 / 25.0 | 18.6 / 113 | 17.3 / 125 | 27 |
+| **Default** | 13.7 / 25.1 | 18.1 / 80 | 14.8 / **34** | 16 |
+
+Their cost is at most the budget in space, and two copies for each block. A rebuild with hot replicas was not timed.
+
 ## Limits
 
-- The thresholds are reasoned, not tuned, and read latency with hot replicas was not measured.
+- The thresholds are reasoned, not tuned.
 - A failover of the metadata writer forgets the rates, so the next eviction may take a block that is still hot. It comes back.
 - A job lists every hot block once; the budget bounds that.
 - A block that compaction rewrites loses its hot replicas, and must qualify again.

@@ -37,7 +37,7 @@ is met only where a second piece costs little: a rebuild that still takes under 
 | and none in a stripe with a slow block | 1.08 | 0.53 | 759 | 3.24; 43 | 3.44; 27.3 |
 | **and none at all** | 1.08 | 0.53 | 760 | **3.07; 42** | **3.39; 27.4** |
 
-A node's time is projected from 550 pieces, and varies by several minutes. So 5% of the archived blocks, the least read, become slow to read; latency was not measured.
+A node's time is projected from 550 pieces, and varies by several minutes. So 5% of the archived blocks, the least read, become slow to read; see [their cost](#what-slow-pieces-cost-reads).
 [Hot replicas](hot-replicas.md) return one to fast racks if it becomes popular.
 
 ## Is one piece the limit?
@@ -63,6 +63,20 @@ So rebuilds are the limit, and not archival's links.
 |---|---|---|---|---|
 | Before | 83% and 39% | 1.0 to 2.9 | 1.5 | 17 |
 | After | 76% and 69% | 1.2 to 1.6 | 2.6 | 27 |
+
+## What slow pieces cost reads
+
+The lab, one run each, three at a time on 11 cores: 12 racks of three nodes at 50 Mb/s and three at 5 Mb/s, 640 MiB in blocks of 128 KiB, and 305 reads of 16 KiB a second with Zipf 0.7. Then a fast rack is lost.
+The piece counts are from earlier runs of the same scenario.
+
+| Slow racks' `disk_used_fraction`, against 0.6 | Slow pieces | Reads before the job, p50 / p99 in ms | After it | During the rebuild | Rebuild, s |
+|---|---|---|---|---|---|
+| 0.6 | 0.8 | 3.4 / 6.6 | 2.9 / lost | 4.1 / 19.9 | 12.0 |
+| 0.3 | 1.5 | 3.2 / 6.8 | 2.9 / lost | 4.2 / **36.7** | 12.3 |
+| 0.3, another run | | 2.9 / 5.8 | 3.1 / 8.0 | | |
+
+Two tails are lost to a stall of the machine, in which all clients lagged by 49 ms. Filled slow racks leave the median alone, and p99 was 1.4 times that of the replicated data. They nearly double p99 during a rebuild,
+probably because more decoded reads need a slow piece.
 
 ## What failed
 
