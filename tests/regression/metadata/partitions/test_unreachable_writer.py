@@ -26,13 +26,19 @@ def list_other_voters(name: str) -> list[str]:
 
 
 def wait_for_rejoin(
-    cluster: NamespaceCluster, writer: str, timeout_s: float = DEFAULT_TIMEOUT_S
-) -> None:
-    """Waits until every voter is healthy while `writer` cannot connect to some of them.
+    cluster: NamespaceCluster,
+    writer: str,
+    blocked_indexes: Sequence[int],
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+) -> list[str]:
+    """Waits until every voter is healthy while `writer` cannot connect to some followers.
 
+    Returns the followers, of which the writer still cannot connect to those at `blocked_indexes`.
     A rejoin starts a generation, in which a follower takes over if it has one entry more. The fault
-    can then cut `writer` off from its successor, so it ends once the other four are healthy.
+    can then cut `writer` off from its successor, so the two swap their roles in the fault and in
+    the result once the other four are healthy.
     """
+    followers = list_other_voters(writer)
 
     def has_rejoined() -> bool:
         names = VOTERS if wait_for_writer(cluster) == writer else list_other_voters(writer)
@@ -42,6 +48,10 @@ def wait_for_rejoin(
     if wait_for_writer(cluster) != writer:
         cluster.heal_network()
         wait_until_healthy(cluster, *VOTERS)
+        successor = wait_for_writer(cluster)
+        followers = [writer if name == successor else name for name in followers]
+        block_rpc_ports(cluster, [successor], [followers[index] for index in blocked_indexes])
+    return followers
 
 
 def test_writer_resigns_during_backups(
@@ -91,7 +101,7 @@ def test_voter_rejoins_although_writer_cannot_connect(
     block_rpc_ports(cluster, [writer], [followers[index] for index in blocked_indexes])
     cluster.stop(followers[0])
     cluster.start(followers[0], wait=False)
-    wait_for_rejoin(cluster, writer)
+    followers = wait_for_rejoin(cluster, writer, blocked_indexes)
     cluster.stop(*followers[2:])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
 
@@ -105,7 +115,7 @@ def test_two_voters_rejoin_although_writer_cannot_connect(
     block_rpc_ports(cluster, [writer], followers[:2])
     cluster.stop(*followers[:2])
     cluster.start(*followers[:2], wait=False)
-    wait_for_rejoin(cluster, writer, timeout_s=90)
+    followers = wait_for_rejoin(cluster, writer, blocked_indexes=[0, 1], timeout_s=90)
     cluster.stop(followers[2])
     wait_until(lambda: is_serving(cluster), "a PUT and a GET succeed")
 
