@@ -151,3 +151,4 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [The lab on 66 machines](full-size-lab.md)
 - [A real night at full size](real-night.md)
 - [The time of CI](ci-time.md)
+- [Tests that fail by chance](chance-failures.md)
