@@ -19,7 +19,7 @@ The injection is not part of the suite, because a stall of over 400 ms rightly f
 
 | Cause | Tests | Fix |
 |---|---|---|
-| A running server removes a file between a listing and its use | Nine that copy a disk, or search or measure files | `copy_running_disk` and `has_min_size`; no search through the voters' directories |
+| A running server removes a file between a listing and its use | Ten that copy a disk, or search or measure files | `copy_running_disk` and `has_min_size`; no search through the voters' directories |
 | A flush at 8 MiB deletes the write-ahead log under examination | `test_wal_stale_sector_gap.py` | It follows the new log. |
 | Salvage replaces the files that the test compares | `test_node_replaces_block.py` | Both archivers stop. |
 | A gateway abandons a copy after a slow sync, and its file is counted | Users of `upload_blocks`, `test_repair.py` | They wait for the deletion. |
