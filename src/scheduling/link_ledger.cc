@@ -1,5 +1,7 @@
 #include "scheduling/link_ledger.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -15,6 +17,8 @@ constexpr double kMinBudgetFraction = 0.2;
 
 // Covers the rounding of LinkDemand to float.
 constexpr double kRoundingMargin = 1e-5;
+
+constexpr size_t kInlinedFlowCount = 32;
 
 }  // namespace
 
@@ -88,12 +92,24 @@ void LinkLedger::Release(Grant& grant) {
 Grant LinkLedger::CreateGrant(std::span<const Flow> flows) const {
   Grant grant;
   grant.flows.reserve(flows.size());
+  absl::InlinedVector<double, kInlinedFlowCount> lowest_caps;
+  double max_plans_per_s = kUnlimitedRate;
   for (const Flow& flow : flows) {
-    double lowest_cap = kUnlimitedRate;
+    double& lowest_cap = lowest_caps.emplace_back(kUnlimitedRate);
     topology_->VisitPath(flow.source, flow.destination,
                          [&](LinkId link) { lowest_cap = std::min(lowest_cap, GetCap(link)); });
+    max_plans_per_s = std::min(max_plans_per_s, lowest_cap / static_cast<double>(flow.bytes));
+  }
+  for (size_t index = 0; index < flows.size(); ++index) {
+    const Flow& flow = flows[index];
     const bool is_within_rack =
         topology_->rack_of(flow.source) == topology_->rack_of(flow.destination);
+    // Frames for a rate that the plan's slowest flow rules out would only take allowance from the
+    // uplinks. See journal/real-night.md.
+    const double max_rate =
+        std::max(max_plans_per_s * static_cast<double>(flow.bytes), kTwoSegmentCapBytesPerSecond);
+    const double lowest_cap =
+        is_within_rack ? lowest_caps[index] : std::min(lowest_caps[index], max_rate);
     grant.flows.push_back(
         {.source = flow.source,
          .destination = flow.destination,

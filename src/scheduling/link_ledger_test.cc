@@ -37,6 +37,21 @@ TEST_F(LinkLedgerTest, GrantsMostOfTheCapAndNoMore) {
   EXPECT_EQ(AcquireGrant(crossing_).plans_per_s, 0);
 }
 
+TEST(LinkLedgerFrameTest, ASlowFlowShortensTheFramesOfItsPlanBetweenFastRacks) {
+  const Topology topology =
+      *BuildTopology({{.count = 2, .nodes_per_rack = 2, .node_rate = 1e9, .uplink_rate = 1e9},
+                      {.count = 1, .nodes_per_rack = 2, .node_rate = 1e6, .uplink_rate = 1e6}});
+  const LinkLedger ledger(topology, {});
+  std::vector<Flow> flows = {{.source = 0, .destination = 1, .bytes = kMiB},
+                             {.source = 1, .destination = 2, .bytes = kMiB}};
+  EXPECT_EQ(ledger.CreateGrant(flows).flows[1].cost.frame_segments, kMaxFrameSegments);
+  flows.push_back({.source = 1, .destination = 4, .bytes = kMiB});
+  const Grant grant = ledger.CreateGrant(flows);
+  EXPECT_EQ(grant.flows[0].cost.frame_segments, kMaxFrameSegments);
+  EXPECT_EQ(grant.flows[1].cost.frame_segments, 2);
+  EXPECT_EQ(grant.flows[2].cost.frame_segments, 1);
+}
+
 TEST_F(LinkLedgerTest, LeavesAFixedReserveUnderAVerySmallCap) {
   for (const double cap : {7500.0, 1000.0}) {
     ASSERT_TRUE(topology_.SetClusterShare(cap / kUplinkRate).ok());
