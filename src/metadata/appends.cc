@@ -78,9 +78,9 @@ bool ExtendBlock(Transaction& state, AppendedRange& range) {
 
 // Why a gateway's packed block takes no more appends.
 enum class SealCause : uint8_t {
-  kClosed,              // The gateway has seen every append committed.
-  kAbandoned,           // The files may hold an append that was not committed.
-  kFirstAppendRefused,  // As kAbandoned, and no append was acknowledged.
+  kClosed,             // The gateway has seen every append committed.
+  kAbandoned,          // The files may hold an append that was not committed.
+  kFirstAppendFailed,  // As kAbandoned, and no append was acknowledged.
 };
 
 // The gateway has acknowledged at most `acknowledged_length` bytes. A rollback may have lost some.
@@ -91,7 +91,7 @@ absl::Status SealOrAbort(Transaction& state, const std::string& block_id, SealCa
   if (block) ConfirmBlock(state, write, *block, acknowledged_length);
   if (!block) {
     if (write.archiver_epoch() != 0) return absl::OkStatus();
-    if (cause == SealCause::kFirstAppendRefused) {
+    if (cause == SealCause::kFirstAppendFailed) {
       FinishOperation(state, write, proto::OPERATION_ABORTED);
     } else {
       AbortOrphanedOperation(state, write);
@@ -209,7 +209,7 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
       ConfirmErasedBlockLength(state, append);
       RETURN_IF_ERROR(SealOrAbort(
           state, block_id,
-          append.previous_length() == 0 ? SealCause::kFirstAppendRefused : SealCause::kAbandoned,
+          append.previous_length() == 0 ? SealCause::kFirstAppendFailed : SealCause::kAbandoned,
           append.previous_length()));
     }
   }
@@ -236,11 +236,12 @@ absl::StatusOr<proto::CommitAppendsResponse> CommitAppends(
   ReleaseExtents(state, released);
   for (int index = 0; index < request.sealed_block_ids_size(); ++index) {
     const std::string& block_id = request.sealed_block_ids(index);
-    const uint64_t length =
-        index < request.sealed_lengths_size() ? request.sealed_lengths(index) : 0;
+    const bool has_length = index < request.sealed_lengths_size();
+    const uint64_t length = has_length ? request.sealed_lengths(index) : 0;
     const bool is_abandoned = std::ranges::count(request.abandoned_block_ids(), block_id) > 0;
-    RETURN_IF_ERROR(SealOrAbort(state, block_id,
-                                is_abandoned ? SealCause::kAbandoned : SealCause::kClosed, length));
+    SealCause cause = is_abandoned ? SealCause::kAbandoned : SealCause::kClosed;
+    if (is_abandoned && has_length && length == 0) cause = SealCause::kFirstAppendFailed;
+    RETURN_IF_ERROR(SealOrAbort(state, block_id, cause, length));
   }
   return response;
 }

@@ -120,6 +120,29 @@ TEST_F(DeleteConditionTest, ARefusedAppendAfterALostOneConfirmsNothing) {
   ExpectConditionTime(0);
 }
 
+TEST_F(DeleteConditionTest, AnAbandonedBlockWithoutASyncedAppendNeedsNoCondition) {
+  const TestPackedBlock block(OpenObject("unused", {"payload"}));
+  RestartVoters();
+  proto::CommitAppendsRequest request;
+  request.add_sealed_block_ids(block.id());
+  request.add_abandoned_block_ids(block.id());
+  request.add_sealed_lengths(0);
+  Call(request);
+  ExpectConditionTime(kUnconditional);
+}
+
+TEST_F(DeleteConditionTest, AnAbandonedBlockWhoseFirstAppendWasLostIsKept) {
+  TestPackedBlock block(OpenObject("unused", {"payload"}));
+  block.Append({{"lost", "contents"}});
+  RestartVoters();
+  proto::CommitAppendsRequest request;
+  request.add_sealed_block_ids(block.id());
+  request.add_abandoned_block_ids(block.id());
+  request.add_sealed_lengths(block.bytes().size());
+  Call(request);
+  ExpectConditionTime(0);
+}
+
 TEST_F(DeleteConditionTest, ABlockThatItsGatewayClosedNeedsNoCondition) {
   CloseBlock(CreateBlock());
   RestartVoters();

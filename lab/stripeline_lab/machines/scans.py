@@ -65,14 +65,17 @@ def _check_scan(
     return checker.check_disks(read_records(listing, parse_stripe), inventory)
 
 
-def exclude_open_blocks(state: FinalState, log: FileLog) -> None:
+def exclude_open_blocks(state: FinalState, log: FileLog, current_tags: Collection[int]) -> None:
     """A packed block whose values are all deleted stays on its three disks until it is sealed."""
     oldest_time = log.events[-1].time - _MAX_OPEN_BLOCK_AGE_S
     new_keys = {item.key for item in log.events if item.kind == CREATED and item.time > oldest_time}
 
     def is_open_block(keys: Sequence[FileKey]) -> bool:
         return len(keys) == REPLICA_COUNT and all(
-            key in new_keys and is_packed(bytes.fromhex(log.files[key].head)) for key in keys
+            key in new_keys
+            and is_packed(bytes.fromhex(log.files[key].head))
+            and not any(fragment.tag in current_tags for fragment in log.files[key].fragments)
+            for key in keys
         )
 
     state.violations = [

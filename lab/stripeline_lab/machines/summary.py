@@ -79,7 +79,7 @@ def build_machines_report(
     )
     stripes, final_state, transient_count = check_scans(checker, directories, racks.values())
     file_log = _merge_file_logs(racks.values())
-    exclude_open_blocks(final_state, file_log)
+    exclude_open_blocks(final_state, file_log, checker.current_tags)
     cpu_samples = {
         item["host"]: read_records(path / files.CPU_FILE, CpuSample)
         for path, item in machines.items()
