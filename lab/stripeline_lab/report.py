@@ -201,18 +201,19 @@ def find_reclaim_times(
 ) -> dict[tuple[str, str], float]:
     """Returns when the unlink of a spare first left each block with at most one file.
 
-    Hot replicas and the files of `lost_nodes` do not count. If a file that was written during the
-    run goes last, as that of an aborted attempt may, the last unlink of a loaded one counts.
+    The files of `lost_nodes` do not count, nor do new files that stay but are no stripe's piece:
+    hot replicas, and quarantined outputs of aborted attempts. If such an output is deleted last,
+    the last unlink of a loaded file counts.
     """
     file_counts: Counter[tuple[str, str]] = Counter()
     reclaim_times: dict[tuple[str, str], float] = {}
     # If a spare is on a failed disk, it is the one file left when compaction retires the piece.
     kept_files = {piece.key for stripe in stripes for piece in stripe.pieces}
-    hot_files = {replica.key for stripe in stripes for replica in stripe.hot_replicas}
+    counted_files = kept_files | {event.key for event in log.events if event.kind != CREATED}
     loaded_files = {event.key for event in log.events if event.kind == INITIAL}
     unlink_times: dict[tuple[str, str], float] = {}
     for event in log.events:
-        if event.node in lost_nodes or event.key in hot_files:
+        if event.node in lost_nodes or event.key not in counted_files:
             continue
         block = log.files[event.key].block
         if event.kind in (INITIAL, CREATED):
