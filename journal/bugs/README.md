@@ -202,6 +202,7 @@ A note may name a test that was later merged into another, or removed with the c
 - [A voter that booted late cost acknowledged writes](k9-late-voter.md)
 - [A follower with a lossy link stalled reads and writes](lossy-voter-stalls-reads.md)
 - [A damaged MANIFEST tail left a voter with a gap in its state](manifest-tail-gap.md)
+- [An intact database was refused because only its state had been flushed](state-flushed-without-the-log.md)
 - [A flipped bit in MEMBER deleted an intact database](member-bit-flip-deletes-database.md)
 - [A voter never rejoined while the writer could not connect to it](one-way-writer-refuses-rejoins.md)
 - [Reads waited for an entry that could not be acknowledged](reads-stall-on-uncommitted-entry.md)

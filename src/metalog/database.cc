@@ -107,12 +107,14 @@ rocksdb::WriteBatch MakeWriteBatch(rocksdb::ColumnFamilyHandle& family, Mutation
 }
 
 // The keys of `mutations` are distinct, so their order does not matter.
-absl::Status WriteInParallel(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& family,
-                             Mutations mutations, size_t thread_count) {
+absl::Status WriteInParallel(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& state_family,
+                             rocksdb::ColumnFamilyHandle& log_family, Mutations mutations,
+                             size_t thread_count) {
   const auto write_part = [&](size_t part) {
     const size_t begin = mutations.size() * part / thread_count;
     const size_t end = mutations.size() * (part + 1) / thread_count;
-    rocksdb::WriteBatch batch = MakeWriteBatch(family, mutations.subspan(begin, end - begin));
+    rocksdb::WriteBatch batch = MakeWriteBatch(state_family, mutations.subspan(begin, end - begin));
+    batch.Put(&log_family, kFlushMarkerKey, "");
     rocksdb::WriteOptions options;
     options.memtable_insert_hint_per_batch = true;
     return ToStatus(database.Write(options, &batch), "write");
@@ -368,7 +370,8 @@ absl::Status Database::WriteEntry(const pb::LogEntry& entry, const std::string& 
     batch.Put(log_family_.get(), entry_key, bytes);
   } else {
     RETURN_IF_ERROR(ToStatus(rocksdb_->Put({}, log_family_.get(), entry_key, bytes), "write"));
-    RETURN_IF_ERROR(WriteInParallel(*rocksdb_, *state_family_, mutations, thread_count));
+    RETURN_IF_ERROR(
+        WriteInParallel(*rocksdb_, *state_family_, *log_family_, mutations, thread_count));
   }
   batch.Put(log_family_.get(), kPositionKey, position.SerializeAsString());
   if (is_state_verified_ && !std::exchange(has_state_verified_key_, true)) {

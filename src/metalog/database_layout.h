@@ -15,6 +15,9 @@ namespace stripeline::metalog {
 inline constexpr const char* kLogFamilyName = "log";
 inline constexpr const char* kPositionKey = "position";
 inline constexpr const char* kStateVerifiedKey = "verified";
+// Never read. An atomic flush skips an empty column family, and CheckRecovery takes a state that is
+// ahead of the log for damage, so a batch that writes only the state also writes this key.
+inline constexpr const char* kFlushMarkerKey = "flush";
 inline constexpr const char* kEntryKeyPrefix = "entry/";
 
 inline std::string MakeEntryKey(uint64_t index) { return kEntryKeyPrefix + EncodeIndex(index); }
