@@ -6,7 +6,9 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 ## The main job and its limits
 
 - [Where the time goes: the main job on 2,400 nodes](time-table.md)
+- [What stands between the system and its limits](distance-to-limits.md)
 - [The baseline](baseline.md)
+- [Figures that were not measured again](earlier-figures.md)
 - [Archiver scale](archiver-scale.md)
 - [What breaks first at four times the size](headroom.md)
 - [Runs on separate machines](separate-machines.md)
