@@ -90,4 +90,6 @@ need longer to return to snapshots of their memory.
 
 A recovery also changes the archivers' epoch, and a node deletes only for that of its latest heartbeat.
 
+A packed block that its gateway abandons before any append has synced is case 1. See [real-night.md](real-night.md).
+
 About three gateways check hourly for expired uploads.
