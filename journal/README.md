@@ -150,6 +150,7 @@ of its time; [docs/](../docs) describes today's, and links to the sections that 
 - [What fault runs in the lab found](fault-findings.md)
 - [The features of 0.3.0 together, under faults](features-combined.md)
 - [Audit of the promises](audit.md)
+- [The promises of 0.3.0, and a check of each](promises.md)
 - [The lab on 66 machines](full-size-lab.md)
 - [A real night at full size](real-night.md)
 - [The time of CI](ci-time.md)
