@@ -60,6 +60,7 @@ The time above the limit:
 | After the last transfer | 4 | 0 |
 
 Run 1's end is that of the command, which the lab uses if any block keeps a second file; the archiver's last delete was at 335 s.
+The lab's end time ignores the files of dead nodes and the quarantined outputs of aborted attempts. Before that change run 1 was reported as 1.41 times the limit.
 No other fault took the uplinks under 90% of their rate for a second. The rebuild of r3 began by itself two minutes after the loss, beside the job. In run 2, a drain after the job finished it in 24 s.
 
 ## The largest item
