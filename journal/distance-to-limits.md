@@ -6,7 +6,7 @@ Runs are on machines of 32 cores that ran nothing else, with binaries of the rel
 
 | Figure | Measured | Limit | What stands in the way |
 |---|---|---|---|
-| A job on 2,400 nodes | 1.3 to 1.4 times the bound | 1.075, with headers | The reserves that keep each second under the cap, extra crossings, and the tail: [the time table](time-table.md) |
+| A job on 2,400 nodes | 1.32 to 1.44 times the bound; 1.33 and 1.37 in [a night with faults](real-night.md) | 1.075, with headers | The reserves that keep each second under the cap, extra crossings, and the tail: [the time table](time-table.md) |
 | The same at the real link rates | 40 GB/s | 45 GB/s of plain TCP on those machines | Their tunnel and processors: [the time table](time-table.md) |
 | Stripes a second | 500 to 650 | 1,500 are the goal | [The archiver's one loop](headroom.md) |
 | lab-three-rack | 1.21 to 1.28 times the bound | 1.075 | Below: 4 points are late deletes. The model, which has no control messages, takes 1.19. |

@@ -113,3 +113,28 @@ The journal has [older figures](baseline.md#figures-of-010-and-020-that-were-not
 | 2,280 stub nodes reconcile at once, with 6 and 60 million copies | 5 s; 6 s | `archiver_scale.sh DIR 2400 BLOCKS restart --nodes 2280` |
 | `fsck` of 6 million copies on stub nodes, which read nothing | 73 s; [projected](parallel-fsck.md) 10 h for 40 PB | `archiver_scale.sh DIR 2400 BLOCKS fsck full` |
 | `fsck --changes` with 3% orphans, 6 and 60 million copies on stub nodes | 27 s; 230 s | `... fsck changes --orphan-fraction 0.03` |
+
+## A rebuild at full size, and slow racks (measured)
+
+| Figure | Value | Command |
+|---|---|---|
+| A rack of 7 GB among 2,400 nodes, beside 9,150 reads a second; two runs | 1.31 and 1.33 times the bound (goal 1.25: **missed**); 3.30 crossings a byte; read p99 1.2 times | `machines-rebuild.toml` with `stripeline-lab machine lose` |
+| Fill of eight fast racks and two slow ones, in a small cluster | 76% and 69% | `benchmarks/slow_racks.py fill` |
+| Time to drain a slow rack, over that to rebuild it | 1.06 to 1.11 | `benchmarks/slow_racks.py retire --blocks 1600 --block-kib 1024` |
+
+## Large clusters (measured)
+
+With 2,400 nodes and 300 gateways of eight threads, the idle metadata writer's main thread is 8.6% busy (goal 10%).
+
+`archive plan` for 18 million blocks takes 17 to 24 s (goal 60 s; `benchmarks/archiver_scale.sh DIRECTORY 2400 18000000 plan`, stub nodes, three runs).
+
+## A year of deletes (modelled)
+
+`stripeline simulate scenarios/timeline/NAME.toml`, with default settings; means of the last 61 days.
+
+| Scenario | Footprint of archived data | Bytes between racks per deleted byte | Missed windows |
+|---|---|---|---|
+| photos-and-videos | 1.48 | 1.5 | 0 |
+| small-objects | 1.77 | 1.6 | 0 |
+
+Against 21 days on 48 real nodes (`benchmarks/timeline_check.py`), the model's footprint is within 1.1% and its traffic within 6.2%.
