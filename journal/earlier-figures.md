@@ -3,7 +3,7 @@
 These stood in [performance.md](../docs/performance.md) until 06e7ec40. Still older ones are in [baseline.md](baseline.md#figures-of-010-and-020-that-were-not-measured-again).
 
 - Archival: lab-real-night is from c8b6090, and the other scenarios from development versions of 0.2.0. A dagger (†) marks a figure from 0.1.0.
-- All other sections: commits of 0.3.0 between ad20390 and 06b91e47. The entry that each row links to, or the one on its subject, has the method.
+- All other sections: commits of 0.3.0 between ad20390 and 06e7ec40. The entry that each row links to, or the one on its subject, has the method.
 
 ## Archival (measured)
 
@@ -107,6 +107,7 @@ The journal has [older figures](baseline.md#figures-of-010-and-020-that-were-not
 | The same for small objects that die as fast as they arrive, on idle links | 1.52; 4.6 | `--mix small --size-mib 256` |
 | A new lifecycle rule reads a million objects; also expires them; their undelete. One group, on a busy machine | 35 s; 177 s; 124 s | `benchmarks/lifecycle.py` |
 | Fill of blocks and footprint, for 730 MiB in 1,000 uneven buckets through 70 gateways | 92% and 1.42; with three groups, 80% and 1.45 to 1.47 | `benchmarks/block_fill.py` |
+| Migration of 1,200 MiB from SeaweedFS into disks of 1.6 times that, on a busy machine | 72 and 95 s; footprint 1.42 | `benchmarks/migration.py --size-mib 1200` |
 | A form upload of 256 MiB; `usage` with 5,000 buckets, on a busy machine | 1.6 to 2.0 s, as for a PUT; 0.12 s | [Method](public-delivery.md#cost-to-signed-requests) |
 | CPU of all roles per archived GB; per rebuilt GB | 4 to 8 s; 23 to 35 s. The median of six is 0.52 and 0.55 of ad20390's (goal 0.55). | [Method](busy-machines.md#cpu-time-against-021) |
 | Part of its grant that a flow reaches at an MTU of 1500 | Four hops at 7.5 Gb/s: 0.97 to 1.00. 1 Gb/s with 2 ms and 0.1% loss: 0.87 to 0.97. | `flow_benchmark flow` |
